@@ -16,6 +16,7 @@ From two days after the activation, a start delays only trades of those dates.
 **Rejected.** Noting the ids in the node's own event consumer: a node that starts from a checkpoint would still need the scan.
 
 **Cost.** On an upgraded network, each node reads its stream twice for `retention_days` after the activation, and a first scan covers those days too.
+A first scan of 5,050,000 trades of one member added 0.4 s to a start, from 0.32 s to 0.74 s and 0.75 s, on loopback with a loaded 32-core machine. The first start after the upgrade took 2.5 s in all. No submission got the scan's 503, because each waits 2 s for it.
 
 **Limit.** The check is at the API, so it needs the padded trade to be accepted first. If the counterparty's `"T1"` is accepted while `"T1 "` is still queued, they are two trades, as they were under 0.4.0.
 

@@ -4,8 +4,11 @@ import re
 import shutil
 import signal
 
+import pytest
 from local_network import check_equal
 from msgspec.structs import replace
+
+import kairn
 
 STANDBY = "members/standby"
 
@@ -21,7 +24,8 @@ def start_standby(network):
     return path
 
 
-def test_earlier_release_does_not_strip_the_flag_of_a_later_conflict(network):
+def queue_conflict_at_superseded_node(network):
+    """Return the path of the promoted standby's configuration."""
     standby_path, trade = start_standby(network), network.create_trade("T1")
     network.run_command("operator", "pause")
     with network.connect_member(network.seller) as seller:
@@ -45,6 +49,27 @@ def test_earlier_release_does_not_strip_the_flag_of_a_later_conflict(network):
         check_equal("whether the first node is superseded", "superseded" in output, True)
 
     network.wait_for_check(check_superseded)
+    return standby_path
+
+
+def test_failback_holds_a_released_trade_only_on_request(network):
+    standby_path = queue_conflict_at_superseded_node(network)
+    result = network.run_process("promote", "--as", network.buyer)
+    assert result.returncode == 1 and '"T1"' in result.stderr, result.stderr
+    with network.connect_buyer() as buyer:
+        with pytest.raises(kairn.ApiError, match="conflicts_with_release"):
+            buyer.promote_node()
+        assert not buyer.get_trade("T1").pending.is_held
+        network.run_command("release", "T1", "--config", standby_path)
+        network.run_command("promote", "--hold-released", "--as", network.buyer)
+        network.wait_for_check(
+            lambda: check_equal("is_held", buyer.get_trade("T1").pending.is_held, True)
+        )
+        buyer.promote_node(holds_released_trades=True)
+
+
+def test_earlier_release_does_not_strip_the_flag_of_a_later_conflict(network):
+    standby_path = queue_conflict_at_superseded_node(network)
     # Step 4 of "Failing over".
     path = network.directory / "queued.csv"
     path.write_text(network.run_process("queued", "--as", network.buyer).stdout)
