@@ -1,6 +1,6 @@
 # F132: refused groups make the log grow during a pause
 
-Status: open
+Status: fixed
 
 A model testing recovery noted it, and a test reproduced it.
 
@@ -9,6 +9,11 @@ A model testing recovery noted it, and a test reproduced it.
 
 **Cause.** Only the ledger knows that a group has no room, so each attempt is logged. The client's back-off is at most 800 ms.
 
-**Proposed fix.** While the network is paused, the node sends a refused group again only after the parameters or the pause have changed. A longer back-off alone would delay every trade behind an ordinary full batch. It was not built.
+**Fix.** While the network is paused, the node sends such a group again once a minute, or when the parameters, the settled batch or its number of pending trades change (`outbox/pause.rs`).
+It asks for the pause twice a second, and each answer defers the client's retries for only 2 s, so a failed query restores the usual back-off.
 
-**Test.** `refused_group_does_not_grow_the_log_during_a_pause` is expected to fail.
+**Rejected.** A longer back-off at all times would delay every trade behind an ordinary full batch. No retry at all would miss a change such as the counterparty's suspension.
+
+**Cost.** Up to two queries every 500 ms while a group lacks room. The log still grows by one or two entries a minute for each refused group.
+
+**Test.** `refused_group_does_not_grow_the_log_during_a_pause`, which had 22 entries in 20 s without the fix.

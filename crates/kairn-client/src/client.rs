@@ -159,6 +159,12 @@ impl Client {
         self.get_submitter().queue_command(command, None, true)
     }
 
+    /// For the next `duration`, sends no group again that was refused for a full batch or a quota. It
+    /// replaces an earlier call's duration.
+    pub fn defer_refused_groups(&self, duration: Duration) {
+        self.shared.submitter.get().inspect(|submitter| submitter.defer_refused_groups(duration));
+    }
+
     /// Returns the last refusal of the command with `sequence`, while that has no outcome.
     pub fn get_refusal(&self, sequence: u64) -> Option<kairn_protocol::Refusal> {
         self.shared.submitter.get()?.get_refusal(sequence)

@@ -130,6 +130,10 @@ impl SubmitterHandle {
         self.queue_command(command, deadline, false)
     }
 
+    pub fn defer_refused_groups(&self, duration: std::time::Duration) {
+        self.state.lock().pending.deferral_end = Some(Instant::now() + duration);
+    }
+
     pub fn get_refusal(&self, sequence: u64) -> Option<Refusal> {
         self.state.lock().pending.get_refusal(sequence)
     }

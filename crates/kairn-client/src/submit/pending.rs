@@ -95,6 +95,8 @@ pub(super) struct PendingCommands {
     /// The standby and the sequence of a copy that its connection has not taken yet.
     queued_hedge: Option<(ServerId, u64)>,
     last_failure: Option<String>,
+    /// See [`crate::Client::defer_refused_groups`].
+    pub deferral_end: Option<Instant>,
 }
 
 impl PendingCommands {
@@ -289,7 +291,9 @@ impl PendingCommands {
     /// Returns a server whose reply is overdue.
     pub fn handle_tick(&mut self, now: Instant) -> Option<ServerId> {
         self.commands.retain(|&sequence, pending| {
-            if matches!(pending.state, State::Refused { retry_time } if retry_time <= now) {
+            let is_deferred = self.deferral_end > Some(now)
+                && matches!(pending.refusal, Some((Refusal::BatchFull | Refusal::PendingQuota, _)));
+            if matches!(pending.state, State::Refused { retry_time } if retry_time <= now && !is_deferred) {
                 pending.state = State::Unsent;
             }
             let is_expired = |waiter: &mut Waiter| {

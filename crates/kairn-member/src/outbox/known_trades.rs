@@ -20,6 +20,7 @@ use tokio::{
 use super::{
     CommandRequest, NewTrade, OutboxState, RowId,
     ahead::{RowScope, send_ahead},
+    pause::defer_refused_groups,
 };
 use crate::{
     BookedTrade, Books, MemberError, PendingTrade, context::Context, continuity::wait_for_network,
@@ -40,6 +41,7 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
         biased;
         result = handle_refused_rows(context) => result,
         never = matches::prioritise_matches(context) => match never {},
+        never = defer_refused_groups(context) => match never {},
     }
 }
 
@@ -75,7 +77,7 @@ async fn handle_refused_rows(context: &Context) -> Result<(), MemberError> {
             }
             let scope = if refusal == Refusal::DiskFull { RowScope::All } else { RowScope::Lanes };
             send_ahead(context, Arc::new(trades.into_keys().collect()), scope).await;
-        } else if refusal == Refusal::DiskFull {
+        } else if refusal != Refusal::PendingQuota {
             hold_conflicts(context, &conflicts).await;
         }
     }

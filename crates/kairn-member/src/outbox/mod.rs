@@ -22,6 +22,7 @@ mod durable_end;
 mod handle;
 mod known_trades;
 mod lanes;
+mod pause;
 mod queue;
 mod rate_window;
 mod record;

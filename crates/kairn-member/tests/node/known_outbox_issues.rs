@@ -56,25 +56,3 @@ async fn standing_cap_settles_no_trade_without_an_own_record_before_rules_4() {
     let pending_count = buyer.read_books(Books::count_pending).await;
     assert_eq!(pending_count, 1, "known issue F129: the trade settled");
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue F132")]
-async fn refused_group_does_not_grow_the_log_during_a_pause() {
-    let (mut fixture, buyer) = start_with_one_trade_per_batch().await;
-    let operator = fixture.connect("operator");
-    operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
-    submit_trades(&buyer, 0..1).await;
-    let count_new_entries = async || {
-        sleep(10 * BATCH_INTERVAL).await;
-        let start_index = operator.get_identity().await.unwrap().log_index;
-        sleep(20 * BATCH_INTERVAL).await;
-        operator.get_identity().await.unwrap().log_index - start_index
-    };
-    let idle_count = count_new_entries().await;
-    buyer.submit_trades(create_trades(BUYER, 1..2)).await.unwrap();
-    let entry_count = count_new_entries().await;
-    assert!(
-        entry_count <= idle_count + 1,
-        "known issue F132: {entry_count} entries, and {idle_count} while idle"
-    );
-}

@@ -277,3 +277,52 @@ async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
         assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_group_does_not_grow_the_log_during_a_pause() {
+    let commands =
+        [Command::SetPaused { is_paused: false }, Command::SetParameters(create_parameters())];
+    for command in commands {
+        let parameters = Parameters { max_batch_trades: 1, ..create_parameters() };
+        let mut fixture = Fixture::start(1, parameters).await;
+        let (buyer, operator) = (fixture.start_node(BUYER).await, fixture.connect("operator"));
+        wait_for_batches(&buyer, 1).await;
+        operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        submit_trades(&buyer, 0..1).await;
+        let count_new_entries = async || {
+            sleep(10 * BATCH_INTERVAL).await;
+            let start_index = operator.get_identity().await.unwrap().log_index;
+            sleep(20 * BATCH_INTERVAL).await;
+            operator.get_identity().await.unwrap().log_index - start_index
+        };
+        let idle_count = count_new_entries().await;
+        buyer.submit_trades(create_trades(BUYER, 1..2)).await.unwrap();
+        let entry_count = count_new_entries().await;
+        assert!(
+            entry_count <= idle_count + 1,
+            "{entry_count} entries, and {idle_count} while idle"
+        );
+
+        operator.execute(&command).await.unwrap();
+        sleep(3 * BATCH_INTERVAL).await;
+        assert_eq!(buyer.get_outbox_status().trade_count, 0, "{command:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicting_row_behind_a_full_batch_holds_its_trade_under_rules_4() {
+    let parameters =
+        Parameters { max_batch_trades: 1, batch_interval_ms: 10_000, ..create_parameters() };
+    let mut fixture = Fixture::start_with_rules(3, parameters, RULES_4).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 3..4).await[0] else { panic!() };
+    let mut rows = create_trades(BUYER, 2..4);
+    rows[1].terms.amount += 1;
+    let submission = buyer.submit_trades(rows).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
+    let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
+    assert_eq!(acks[1], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+    assert_buyer_books(&buyer, 10, 1).await;
+}
