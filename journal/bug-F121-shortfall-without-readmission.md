@@ -13,6 +13,6 @@ That trade still counts in the position for which the other is excluded, and wit
 
 **Fix.** The books also compute the shortfalls of all rolled trades that are not withheld. Without readmission, `/v1/pending` gives the larger amount of each asset. The stream does not say whether readmission is enabled, so the API chooses. A statement's `shortfalls` are documented to cover only its listed trades.
 
-**Cost.** One more net in each batch of a member that is short. It is not stored, so after a restart the smaller amount shows until a batch has settled.
+**Cost.** One more net in each batch of a member that is short. It is not stored, so after a restart the smaller amount showed until a batch had settled ([F220](bug-F220-shortfall-after-restart.md)).
 
 **Test.** `test_deposit_of_the_shortfall_settles_the_trade`.

@@ -33,8 +33,16 @@ def connect_member(network, bic):
     return kairn.MemberClient.from_config(network.get_config_path(f"members/{bic}"))
 
 
-@pytest.mark.parametrize("readmission", ["false", "true"])
-def test_deposit_of_the_shortfall_settles_the_trade(network, readmission):
+def restart_seller(network):
+    network.stop_node(f"members/{SELLER}")
+    network.start_node(f"members/{SELLER}", KAIRN)
+    network.wait_for_check(lambda: network.run_command("balances", "--as", SELLER))
+
+
+@pytest.mark.parametrize(
+    ("readmission", "is_restarted"), [("false", False), ("true", False), ("false", True)]
+)
+def test_deposit_of_the_shortfall_settles_the_trade(network, readmission, is_restarted):
     network.run_command("operator", "parameters", "--readmission", readmission)
     for bic, asset in [(SELLER, ISIN), (UNFUNDED_BUYER, "EUR")]:
         with connect_member(network, bic) as client:
@@ -48,7 +56,13 @@ def test_deposit_of_the_shortfall_settles_the_trade(network, readmission):
             ]
         )
         network.wait_for_batches(8)
+        if is_restarted:
+            network.run_command("operator", "pause")
+            seller.get_projection()
+            restart_seller(network)
         (shortfall,) = seller.get_pending_page().shortfalls
+        if is_restarted:
+            network.run_command("operator", "resume")
         check_equal("the short asset", shortfall.asset, ISIN)
         network.run_command("deposit", SELLER, ISIN, shortfall.amount, "--as", "depository")
         network.wait_for_batches(8)

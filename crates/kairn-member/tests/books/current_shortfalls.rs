@@ -206,6 +206,22 @@ fn shortfalls_count_no_receipt_of_a_chain_that_waits_for_a_counterparty_too() {
 }
 
 #[test]
+fn new_trade_leaves_the_shortfall_with_the_suspension_of_its_counterparty() {
+    let mut network = create_network();
+    submit_purchase(&mut network, 150);
+    run_batch(&mut network);
+    for (is_suspended, expected) in [(true, &[][..]), (false, &[(AssetId::CASH, 50)])] {
+        let command = Command::SetSuspended { member: SELLER, is_suspended };
+        network.execute_unsigned(Principal::Operator, &command);
+        for batch_count in 0..6 {
+            let current = compute_current(&network, &read_books(&network, BUYER), None);
+            assert_eq!(current.amounts, expected, "after {batch_count} batches");
+            run_batch(&mut network);
+        }
+    }
+}
+
+#[test]
 fn cap_that_only_sufficed_for_its_batch_causes_no_shortfall() {
     let mut network = create_network();
     let trade = submit_purchase(&mut network, 150);
