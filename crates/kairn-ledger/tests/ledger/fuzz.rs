@@ -16,16 +16,19 @@ struct Generator {
     rng: ChaCha8Rng,
     /// The newest rules of the run.
     rules_version: u32,
+    /// Whether some groups have the flag `adds_no_trade`.
+    withdraws_ids: bool,
     sent: Vec<SignedCommand>,
-    /// Each accepted trade, as the row with which its receiver would match it.
+    /// Each accepted trade, as the row with which its receiver would match it, and each withdrawn row.
     received: Vec<(MemberId, TradeDate, TradeId, TradeTerms)>,
 }
 
 impl Generator {
-    fn new(seed: u64, rules_version: u32) -> Self {
+    fn new(seed: u64, rules_version: u32, withdraws_ids: bool) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
             rules_version,
+            withdraws_ids,
             sent: Vec::new(),
             received: Vec::new(),
         }
@@ -38,6 +41,17 @@ impl Generator {
                     self.received.push((member, trade_date, trade_id, terms));
                 }
             }
+        }
+    }
+
+    /// Lets either party of each row of `group` submit it later.
+    fn note_withdrawn_rows(&mut self, signer: Principal, group: &TradeGroup) {
+        let Principal::Member(member) = signer else { return };
+        for row in group.iter_rows().flatten() {
+            let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix).unwrap();
+            let trade = row.terms.to_trade(member, TradeNumber(0));
+            let party = self.pick(&[member, row.terms.counterparty]);
+            self.received.push((party, group.trade_date, trade_id, trade.to_terms(party)));
         }
     }
 
@@ -212,6 +226,11 @@ impl Generator {
         };
         let key = RequestKey::new(&[self.rng.random_range(0..50)], &self.rng.random::<bool>());
         let payload = match command.clone() {
+            Command::SubmitTrades(group) if self.withdraws_ids && self.rng.random_ratio(1, 8) => {
+                self.note_withdrawn_rows(signer, &group);
+                let epoch = network.ledger.admission().history_epoch().id;
+                SignedCommand::encode_payload_without_new_trades(group, self.rng.random(), epoch)
+            }
             Command::SubmitTrades(group) => {
                 SignedCommand::encode_trade_payload(group, self.rng.random_ratio(1, 3))
             }
@@ -276,9 +295,10 @@ fn activate_rules(network: &mut Network, version: u32) {
 fn run_seed(
     seed: u64,
     rules_version: u32,
+    withdraws_ids: bool,
     word_counts: &mut BTreeMap<String, u64>,
 ) -> Vec<BatchCounts> {
-    let mut generator = Generator::new(seed, rules_version);
+    let mut generator = Generator::new(seed, rules_version, withdraws_ids);
     // A quarter of the networks activate `rules_version` during the run.
     let mut network = Network::with_rules(
         if seed.is_multiple_of(4) { rules_version - 1 } else { rules_version },
@@ -333,20 +353,26 @@ fn run_seed(
 
 #[test]
 fn random_entries_keep_every_promise_across_restores() {
-    run_seeds(RULES_4);
+    run_seeds(RULES_4, false);
 }
 
 #[test]
 fn random_entries_keep_every_promise_across_restores_under_rules_5() {
-    run_seeds(RULES_5);
+    run_seeds(RULES_5, false);
+}
+
+#[test]
+fn random_entries_with_withdrawn_ids_keep_every_promise_across_restores() {
+    run_seeds(RULES_5, true);
 }
 
 /// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
-fn run_seeds(rules_version: u32) {
+fn run_seeds(rules_version: u32, withdraws_ids: bool) {
     let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(100, |count| count.parse().unwrap());
     let mut word_counts = BTreeMap::new();
-    let counts: Vec<_> =
-        (0..seed_count).flat_map(|seed| run_seed(seed, rules_version, &mut word_counts)).collect();
+    let counts: Vec<_> = (0..seed_count)
+        .flat_map(|seed| run_seed(seed, rules_version, withdraws_ids, &mut word_counts))
+        .collect();
     for variant in [
         "ConflictingTermsHeld",
         "Duplicate",
@@ -362,6 +388,7 @@ fn run_seeds(rules_version: u32) {
             "too few outcomes are {variant}: {word_counts:?}"
         );
     }
+    assert!(!withdraws_ids || word_counts.get("Withdrawn") > Some(&seed_count), "{word_counts:?}");
     let sum_counts = |get_count: fn(&BatchCounts) -> u64| counts.iter().map(get_count).sum::<u64>();
     // A run that settles, retries or cancels nothing proves nothing.
     assert!(sum_counts(|counts| counts.settled_count) > 10 * seed_count);

@@ -34,6 +34,8 @@ pub struct Model {
     recovering_members: BTreeSet<MemberId>,
     /// The rows that a member submitted during its recovery, and that lacked an agreement or a reinstatement.
     postponed_rows: BTreeSet<(TradeDate, String, MemberId)>,
+    /// The ids that a member has withdrawn before the ledger accepted them.
+    withdrawn_ids: BTreeSet<(TradeDate, String, MemberId)>,
     /// Members whose caps were all revoked while a batch was closed.
     recovered: BTreeSet<MemberId>,
     suspended: BTreeSet<MemberId>,
@@ -100,6 +102,7 @@ impl Model {
             is_recovering: false,
             recovering_members: BTreeSet::new(),
             postponed_rows: BTreeSet::new(),
+            withdrawn_ids: BTreeSet::new(),
             unmatched: BTreeMap::new(),
             announced_unmatched: BTreeSet::new(),
             receivers: BTreeMap::new(),
@@ -159,10 +162,9 @@ impl Model {
         match event {
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
                 for party in [member, terms.counterparty] {
-                    assert!(
-                        self.trade_ids.insert((trade_date, trade_id.to_string(), party)),
-                        "accepted twice"
-                    );
+                    let id = (trade_date, trade_id.to_string(), party);
+                    assert!(!self.withdrawn_ids.contains(&id), "accepted a withdrawn id");
+                    assert!(self.trade_ids.insert(id), "accepted twice");
                 }
                 self.receivers.insert(number, member);
                 if self.is_recovering
@@ -241,6 +243,10 @@ impl Model {
                 "a key applied twice"
             );
             self.record_funding_switch(member, &command, request_key.is_some());
+        }
+        if let (Command::SubmitTrades(group), Receipt::Trades(acks)) = (&command, &receipt) {
+            let adds_no_trade = record.command.decode_parts().unwrap().adds_no_trade;
+            self.record_withdrawn_ids(member, group, acks, adds_no_trade);
         }
         self.record_matching(member, &command, &receipt);
         match (command, receipt) {
@@ -325,6 +331,27 @@ impl Model {
                 self.manual_authorisations.remove(&(it.batch_id, member));
             }
             _ => {}
+        }
+    }
+
+    fn record_withdrawn_ids(
+        &mut self,
+        member: MemberId,
+        group: &TradeGroup,
+        acks: &TradeAcks,
+        adds_no_trade: bool,
+    ) {
+        for (row, ack) in group.iter_rows().flatten().zip(acks.iter()) {
+            let is_accepted = matches!(ack, TradeAck::Accepted(_));
+            assert!(!(adds_no_trade && is_accepted), "a group with adds_no_trade added a trade");
+            if ack == TradeAck::Rejected(TradeRejection::Withdrawn) {
+                let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix).unwrap();
+                let ids = [member, row.terms.counterparty]
+                    .map(|party| (group.trade_date, trade_id.to_string(), party));
+                assert!(!self.trade_ids.contains(&ids[0]), "withdrew an accepted trade");
+                self.withdrawn_ids.extend(adds_no_trade.then(|| ids[0].clone()));
+                assert!(ids.iter().any(|id| self.withdrawn_ids.contains(id)), "not withdrawn");
+            }
         }
     }
 
@@ -588,6 +615,14 @@ mod tests {
         let mut network = freeze_one_trade();
         network.model.unmatched = network.model.receivers.clone();
         network.finish_batch();
+    }
+
+    #[test]
+    #[should_panic(expected = "accepted a withdrawn id")]
+    fn detects_the_acceptance_of_a_withdrawn_id() {
+        let mut network = Network::new(2, 1);
+        network.model.withdrawn_ids.insert((TODAY, "T1".to_owned(), BOB));
+        network.send(ALICE, build_group(TODAY, &[("T1", build_purchase(BOB, BOND, 1, 100))]));
     }
 
     #[test]
