@@ -187,7 +187,8 @@ class Rehearsal:
         members = [f"members/{bic}" for bic in MEMBERS]
         nodes = members[: self.early_member_count] + self.replicas
         nodes += members[self.early_member_count :]
-        for node in nodes:
+        for index, node in enumerate(nodes):
+            self.deposit_during_upgrade(index + 1, index > nodes.index(self.replicas[-1]))
             if node == self.replicas[-1]:
                 self.check_activation_refused("replica")
             if node == members[-1]:
@@ -196,6 +197,14 @@ class Rehearsal:
                 self.install_release(node, self.new_executable)
                 self.install_release(node, self.old_executable)
             self.install_release(node, self.new_executable)
+
+    def deposit_during_upgrade(self, amount: int, are_replicas_upgraded: bool) -> None:
+        """Deposit with the release that docs/upgrades.md gives the issuers at this point."""
+        self.network.executable = self.old_executable
+        if are_replicas_upgraded or " 0.4." not in self.network.run_process("--version").stdout:
+            self.network.executable = self.new_executable
+        self.deposit_asset(SELLER, FUNDED_ISIN, amount)
+        self.network.executable = self.new_executable
 
     def install_release(self, node: str, executable: Path) -> None:
         self.print_step(f"restarting {node} with {executable}")

@@ -133,6 +133,7 @@ impl Auditor {
                 account.is_absent = false;
             }
             Command::ReportReady => account.is_absent = false,
+            Command::FinishRecovery => account.is_recovering = false,
             Command::ReportFundingEnabled { is_enabled } if has_rules_4 => {
                 account.is_funding_enabled = *is_enabled;
                 account.is_recovering &= !is_enabled;

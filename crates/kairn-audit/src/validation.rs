@@ -39,6 +39,7 @@ impl Auditor {
         let required_rules = match command {
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
             Command::AllowWithdrawals
+            | Command::FinishRecovery
             | Command::SetIdHolds { .. }
             | Command::SetCounterpartyHold { .. } => RULES_5,
             Command::SubmitTrades(_) if decoded.adds_no_trade => RULES_5,
@@ -138,6 +139,7 @@ impl Auditor {
             Command::Fence
             | Command::ClaimEpoch { .. }
             | Command::ReportReady
+            | Command::FinishRecovery
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } | Command::Instruct { trades, .. } => {
                 validate_item_count(trades.len())

@@ -106,6 +106,8 @@ pub enum Command {
     /// Member, from rules 5: sets whether it holds, from its acceptance, each trade with `counterparty`
     /// whose id it marked under a lower sequence. It lifts no hold of a `SetIdHolds`.
     SetCounterpartyHold { counterparty: MemberId, is_held: bool },
+    /// Member, from rules 5: ends its recovery from a loss of data, but leaves the funding switch off.
+    FinishRecovery,
 }
 
 impl Command {
@@ -122,9 +124,10 @@ impl Command {
             | Self::SetGateway(_)
             | Self::RemoveGateway { .. }
             | Self::RewindClock => RULES_4,
-            Self::AllowWithdrawals | Self::SetIdHolds { .. } | Self::SetCounterpartyHold { .. } => {
-                RULES_5
-            }
+            Self::AllowWithdrawals
+            | Self::FinishRecovery
+            | Self::SetIdHolds { .. }
+            | Self::SetCounterpartyHold { .. } => RULES_5,
             Self::Fence | Self::RevokeAuditor { .. } => 2,
             _ => FIRST_RULES_VERSION,
         }

@@ -309,6 +309,7 @@ impl Generator {
                 ]),
             })),
             9 => Command::ReportFundingEnabled { is_enabled: self.rng.random_bool(0.7) },
+            10 if self.rng.random_bool(0.3) => Command::FinishRecovery,
             10 => Command::Fence,
             _ => Command::ReportReady,
         }

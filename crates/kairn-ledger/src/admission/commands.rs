@@ -118,6 +118,10 @@ impl Admission {
                 return Ok(decide_done(Effect::SetFundingEnabled(member, is_enabled)));
             }
             Command::ReportFundingEnabled { .. } => return Ok(decide_done(Effect::None)),
+            Command::FinishRecovery => {
+                self.recovering_members.remove(&member);
+                return Ok(decide_done(Effect::None));
+            }
             Command::ReportRules { version } => {
                 self.report_member_rules(member, version)?;
                 return Ok(decide_done(Effect::None));

@@ -132,6 +132,21 @@ fn trade_of_a_member_that_has_not_finished_its_recovery_is_unmatched() {
 }
 
 #[test]
+fn member_finishes_its_recovery_without_turning_funding_on() {
+    let mut network = Network::with_rules(RULES_5, 2, 1);
+    restore_network(&mut network);
+    fund_both_parties(&mut network);
+    network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
+    network.operate(RESUME);
+    let early_trade = network.trade(BOB, build_sale(ALICE, BOND, 1, 1));
+    network.send(BOB, Command::FinishRecovery);
+    network.trade(BOB, build_sale(ALICE, BOND, 1, 1));
+    assert_eq!(network.run_batch().settled_count, 1);
+    assert_eq!(network.find_roll_reason(ALICE, early_trade), Some(RollReason::OwnUnmatched));
+    assert_invalid(Network::with_rules(RULES_4, 2, 1).send(BOB, Command::FinishRecovery));
+}
+
+#[test]
 fn trade_that_was_rejected_during_the_recovery_is_unmatched_later() {
     let mut network = Network::with_rules(RULES_5, 2, 1);
     restore_network(&mut network);

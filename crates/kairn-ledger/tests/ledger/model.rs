@@ -267,7 +267,7 @@ impl Model {
             (Command::Revoke { asset }, Receipt::Revoked { amount }) => {
                 *self.standing_caps.entry((member, asset)).or_default() -= i128::from(amount);
             }
-            (Command::ReportFundingEnabled { is_enabled: true }, _) => {
+            (Command::ReportFundingEnabled { is_enabled: true } | Command::FinishRecovery, _) => {
                 self.recovering_members.remove(&member);
             }
             (Command::RecoverKey { .. }, _) => self.revoke_authorisations(member),

@@ -91,12 +91,15 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
     if rejection == Rejection::WithdrawalsBlocked {
         return ApiError::recovering(rejection);
     }
+    if let Rejection::FundingNotOpen(_) = rejection {
+        return ApiError::rejected(format!("{rejection}; answer the next funding call"));
+    }
     let (asset, trade_id) = match request {
         Authorise { asset, .. } | Revoke { asset } | Withdraw { asset, .. } => (Some(asset), None),
         Hold { trade_id, .. } | Release { trade_id, .. } | Cancel { trade_id, .. } => {
             (None, Some(trade_id.as_str()))
         }
-        AuthoriseBatch { .. } | SetAgreements { .. } => (None, None),
+        AuthoriseBatch { .. } | SetAgreements { .. } | FinishRecovery {} => (None, None),
     };
     ApiError::rejected(rejection.describe(|_| asset.map(String::as_str), trade_id))
 }
@@ -159,6 +162,10 @@ async fn execute_once(
     }
     let receipt =
         context.execute_back_office_command(command, Some(key), Some((start, changes))).await;
+    if let Err(MemberError::Rejected(Rejection::FundingNotOpen(_))) = receipt {
+        // After a missed call, funding does not wait for this member, so every answer would be late.
+        context.send_policy_command(Command::ReportReady, None).await?;
+    }
     receipt.map_err(|error| match error {
         // The command may have applied just before the takeover.
         MemberError::Superseded { .. } => ApiError::outcome_unknown(error),
@@ -215,6 +222,7 @@ async fn resolve_command(
             asset: find_asset(asset).await?,
             amount: amount.0,
         }]),
+        CommandRequest::FinishRecovery {} => Command::FinishRecovery,
         CommandRequest::Revoke { asset } => Command::Revoke { asset: find_asset(asset).await? },
         CommandRequest::Withdraw { asset, amount } => {
             Command::Withdraw(AssetAmount { asset: find_asset(asset).await?, amount: amount.0 })

@@ -402,6 +402,8 @@ pub enum CommandRequest {
     SetAgreements {
         agreements: Vec<AgreementView>,
     },
+    /// Ends the member's recovery from a loss of data without resuming funding.
+    FinishRecovery {},
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -2,10 +2,11 @@
 
 use kairn_member::api::{
     ApiClient, ApiClientError,
-    types::{FundingCallView, NetworkState, NodeStatus, Projection},
+    types::{CommandRequest, FundingCallView, NetworkState, NodeStatus, Projection},
 };
 use serde_json::json;
 
+use super::instructions::create_random_key;
 use crate::output::{
     Output, format_fields, format_flag, format_optional, format_problem, format_table, format_time,
 };
@@ -27,6 +28,8 @@ enum FundingAction {
     Stop,
     /// Answer funding calls by the node's policy
     Resume,
+    /// After a loss of data, end the member's recovery without resuming funding
+    FinishRecovery,
 }
 
 pub async fn show_funding(
@@ -34,8 +37,14 @@ pub async fn show_funding(
     args: FundingArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    if let Some(action) = args.action {
-        client.set_funding_enabled(action == FundingAction::Resume).await?;
+    match args.action {
+        Some(FundingAction::FinishRecovery) => {
+            client
+                .execute_command(&CommandRequest::FinishRecovery {}, &create_random_key())
+                .await?;
+        }
+        Some(action) => _ = client.set_funding_enabled(action == FundingAction::Resume).await?,
+        None => {}
     }
     let mut node = client.get_status().await?;
     // A node that is catching up refuses to list its calls, and its state is still of use.

@@ -71,9 +71,13 @@ impl IdempotencyArgs {
     }
 }
 
+pub(super) fn create_random_key() -> String {
+    format!("cli-{:016x}", Environment::from_system().generate_u64())
+}
+
 /// Prints the key before its request is sent, because a process that gets SIGKILL cannot print it.
 fn generate_key(output: Output) -> String {
-    let key = format!("cli-{:016x}", Environment::from_system().generate_u64());
+    let key = create_random_key();
     output.print_notice(&format!("new request (to repeat it safely, add --idempotency-key {key})"));
     key
 }

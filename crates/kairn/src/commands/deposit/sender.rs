@@ -96,7 +96,6 @@ impl<'a> Sender<'a> {
         rows: &[ReferencedDeposit],
         all_rows: &[ReferencedDeposit],
     ) -> anyhow::Result<()> {
-        const ADVICE: &str = "check `kairn movements`, and if it is a further deposit, pass --new";
         let unreferenced = match &mut self.unreferenced {
             Some(deposits) => deposits,
             empty => {
@@ -105,8 +104,9 @@ impl<'a> Sender<'a> {
                     Some(journal) => journal.list_credited_deposits(all_rows).await?,
                     None => Vec::new(),
                 };
-                empty.insert(UnreferencedDeposits::read(self.client, &known).await.with_context(
-                    || format!("cannot compare the deposit with those before rules 4; {ADVICE}"),
+                empty.insert(UnreferencedDeposits::read(self.client, &known).await.context(
+                    "cannot compare the deposit with those before rules 4, which needs two replicas of \
+                     release 0.5.0 or later; repeat it once they serve",
                 )?)
             }
         };
@@ -114,7 +114,8 @@ impl<'a> Sender<'a> {
             bail!(DefiniteFailure(format!(
                 "stopped after {} rows: the member, asset and amount of {:?} equal those of a deposit \
                  that was credited before rules 4, and that this machine's journal does not \
-                 confirm, so it may be a repeat; {ADVICE}",
+                 confirm, so it may be a repeat; check `kairn movements`, and if it is a further \
+                 deposit, pass --new",
                 self.finished_count, rows[index].reference
             )));
         }
