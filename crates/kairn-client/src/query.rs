@@ -165,19 +165,27 @@ impl Client {
     /// Returns the event frames of every stream in one batch's chunk of history, or `None` if the
     /// answering replica has not settled the batch. For auditors.
     ///
-    /// The timeout ends the retries, but not a transfer that makes progress.
+    /// The timeout ends the retries, but not a transfer that makes progress. It applies once for
+    /// each replica, because one failed transfer can use it up.
     pub async fn read_history(
         &self,
         batch_id: BatchId,
     ) -> Result<Option<BTreeMap<StreamId, Vec<u8>>>, ClientError> {
         let servers = &*self.shared.servers;
-        self.retry_read(|replica, _| async move {
+        let attempt = |replica: Arc<Server>, _| async move {
             match read_history_chunk(servers, &replica, batch_id).await {
                 Err(status) if status.code() == Code::NotFound => Ok(None),
                 result => result.map(Some),
             }
-        })
-        .await
+        };
+        let replica_count = if self.target.is_some() { 1 } else { self.list_replicas().len() };
+        for _ in 1..replica_count {
+            match self.retry_read(attempt).await {
+                Err(ClientError::Unavailable { .. }) => {}
+                result => return result,
+            }
+        }
+        self.retry_read(attempt).await
     }
 
     /// Calls `attempt` with a replica and a timeout until it succeeds or the deadline passes.

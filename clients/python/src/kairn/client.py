@@ -64,7 +64,7 @@ class _SubmitResponse:
 @dataclass(frozen=True, slots=True)
 class _QueuedPage:
     trades: list[Trade]
-    no_conflict_hold_indexes: frozenset[int] = frozenset()
+    no_conflict_hold_indexes: frozenset[int] | None = None
 
 
 class _EncodedTrade(msgspec.Struct, gc=False):
@@ -494,10 +494,14 @@ class MemberClient:
         With `holds_conflicts`, return only those that were submitted with that value.
         """
         page = decode_json(self._get("/v1/queued"), _QueuedPage)
+        if holds_conflicts is None:
+            return page.trades
+        if (indexes := page.no_conflict_hold_indexes) is None:
+            raise ValueError("holds_conflicts needs a node of release 0.6.0 or later")
         return [
             trade
             for index, trade in enumerate(page.trades)
-            if holds_conflicts in (None, index not in page.no_conflict_hold_indexes)
+            if holds_conflicts == (index not in indexes)
         ]
 
     def _get(self, path: str, **query: object) -> bytes:

@@ -91,6 +91,20 @@ async fn history_is_read_again_from_the_start_after_a_partial_transfer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn history_is_read_from_another_replica_after_a_silent_one() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client().with_timeout(Duration::from_secs(1));
+    let preferred = get_answering_replica(&client).await;
+    fixture.network.set_host_isolated(&get_host(preferred), true);
+    assert!(client.read_history(BatchId(1)).await.unwrap().is_some());
+    // The next batches do not wait for the silent replica.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let start = Instant::now();
+    assert!(client.read_history(BatchId(1)).await.unwrap().is_some());
+    assert!(start.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn outlives_every_replica_of_its_network_file() {
     let mut fixture = Fixture::start().await;
     let client = fixture.create_client();

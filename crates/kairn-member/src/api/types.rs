@@ -175,9 +175,9 @@ pub struct Promotion {
 pub struct QueuedPage {
     pub trades: Vec<TradeRequest>,
     pub total_count: u64,
-    /// The indexes in `trades` of those that were submitted with `holds_conflicts=false`.
-    #[serde(default)]
-    pub no_conflict_hold_indexes: Vec<u64>,
+    /// The indexes in `trades` of those that were submitted with `holds_conflicts=false`. A node
+    /// of release 0.5.0 omits it.
+    pub no_conflict_hold_indexes: Option<Vec<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

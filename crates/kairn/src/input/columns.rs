@@ -11,6 +11,7 @@ use super::{
     dates::parse_earliest_date,
     instruction_flags::{InstructionFlag, parse_instruction_flag},
     price::Price,
+    totals::Measure,
 };
 
 /// What a command would do with one row. A column is not checked against a term that is `None`.
@@ -297,6 +298,22 @@ impl ExtraColumns {
         kinds.any(|kind| {
             matches!(kind, TradeDate | Direction | Type | Price | Amount | Quantity)
                 || matches!(kind, Counterparty | Instrument | Buyer | Seller)
+        })
+    }
+
+    /// Returns the row's amounts and quantities that are not empty.
+    pub(super) fn iter_measures<'a>(
+        &'a self,
+        row: Row<'a>,
+    ) -> impl Iterator<Item = (Measure, String)> {
+        self.columns.iter().filter_map(move |(index, _, kind)| {
+            let measure = match kind {
+                ColumnKind::Amount => Measure::Amount,
+                ColumnKind::Quantity => Measure::Quantity,
+                _ => return None,
+            };
+            Some((measure, row.get_extra_text(*index).trim().to_owned()))
+                .filter(|it| !it.1.is_empty())
         })
     }
 

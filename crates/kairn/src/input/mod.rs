@@ -49,6 +49,8 @@ pub trait Record: Send + 'static {
     /// What an error calls the result of [`Self::get_key`].
     const KEY_NAME: &str;
     const IS_DATA_ROW: DataRowPredicate = |_| false;
+    /// Whether control totals cover the extra columns, because the command reads no amount itself.
+    const HAS_EXTRA_TOTALS: bool = false;
 
     /// Returns a value that no other row of the file may have, if the row has one.
     fn get_key(&self) -> Option<impl Eq + Hash>;
@@ -65,8 +67,8 @@ pub struct Records<T> {
 }
 
 enum ParsedRow<T> {
-    /// With the hash of its key, and the number of its columns that request the instruction.
-    Record(T, Option<u64>, u32),
+    /// With the hash of its key, the number of its columns that request the instruction, and its sums.
+    Record(T, Option<u64>, u32, Totals),
     Totals(Vec<ControlTotal>),
 }
 
@@ -125,17 +127,25 @@ impl InputFile {
         }
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
-            if let Some(totals) = ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS)? {
+            let iter_cells = || {
+                T::HAS_EXTRA_TOTALS.then(|| extra_columns.iter_measures(row)).into_iter().flatten()
+            };
+            if let Some(totals) =
+                ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS, iter_cells())?
+            {
                 return Ok(ParsedRow::Totals(totals));
             }
             let record = parse_record(row)?;
-            let request_count = extra_columns.check_row(row, &record.get_terms())?;
+            let terms = record.get_terms();
+            let request_count = extra_columns.check_row(row, &terms)?;
+            let sums = Totals::from_row(&terms, iter_cells());
             let key_hash = record.get_key().map(|key| hasher.hash_one(key));
-            Ok(ParsedRow::Record(record, key_hash, request_count))
+            Ok(ParsedRow::Record(record, key_hash, request_count, sums))
         };
 
         let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
         let (mut key_hashes, mut request_counts) = (Vec::new(), Vec::new());
+        let mut totals = Totals::default();
         for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
             if rows.is_empty() {
                 // Growing by doubling would copy every row, and touch twice the memory.
@@ -144,7 +154,8 @@ impl InputFile {
             }
             for (line, parsed) in block.values {
                 match parsed {
-                    Ok(ParsedRow::Record(record, key_hash, request_count)) => {
+                    Ok(ParsedRow::Record(record, key_hash, request_count, sums)) => {
+                        totals += sums;
                         request_counts.push(request_count);
                         key_hashes.extend(key_hash);
                         rows.push(record);
@@ -179,7 +190,6 @@ impl InputFile {
             }))?;
         }
 
-        let totals = Totals::compute(rows.iter().map(T::get_terms));
         report_errors(control_totals.iter().filter_map(|control| {
             Some(InputError::new(&self.name, control.line, control.check_totals(&totals).err()?))
         }))?;

@@ -1,7 +1,8 @@
 //! Control totals, which reveal a truncated or incomplete file.
 
-use std::fmt;
+use std::{fmt, ops::AddAssign};
 
+use kairn_protocol::parse_amount;
 use kairn_table::{InputError, Row, normalize_name};
 use serde::Serialize;
 
@@ -34,12 +35,27 @@ fn serialize_as_string<S: serde::Serializer>(
 }
 
 impl Totals {
-    pub fn compute<'a>(rows: impl Iterator<Item = Terms<'a>>) -> Self {
-        rows.fold(Self::default(), |sum, terms| Self {
-            row_count: sum.row_count + 1,
-            total_amount: sum.total_amount + u128::from(terms.amount.unwrap_or(0)),
-            total_quantity: sum.total_quantity + u128::from(terms.quantity.unwrap_or(0)),
-        })
+    pub fn from_terms(terms: &Terms) -> Self {
+        Self::from_row(terms, std::iter::empty())
+    }
+
+    /// A term that `terms` lacks is taken from `cells`, because an instruction's trade may have settled.
+    pub(super) fn from_row(terms: &Terms, cells: impl Iterator<Item = (Measure, String)>) -> Self {
+        let (mut amount, mut quantity) = (terms.amount, terms.quantity);
+        for (measure, text) in cells {
+            let term = if measure == Measure::Amount { &mut amount } else { &mut quantity };
+            *term = term.or(parse_amount(&text).ok());
+        }
+        let [total_amount, total_quantity] = [amount, quantity].map(|it| it.unwrap_or(0).into());
+        Self { row_count: 1, total_amount, total_quantity }
+    }
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.total_amount += other.total_amount;
+        self.total_quantity += other.total_quantity;
     }
 }
 
@@ -49,8 +65,8 @@ impl fmt::Display for Totals {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Measure {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Measure {
     RowCount,
     Amount,
     Quantity,
@@ -140,10 +156,11 @@ impl ControlTotal {
         Ok(totals)
     }
 
-    /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums.
+    /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums. `extra_cells` are further sums.
     pub(super) fn from_total_row(
         row: Row,
         columns: &[&str],
+        extra_cells: impl Iterator<Item = (Measure, String)>,
     ) -> Result<Option<Vec<Self>>, InputError> {
         let (mut totals, mut has_label) = (Vec::new(), false);
         for (column, name) in columns.iter().enumerate() {
@@ -160,7 +177,9 @@ impl ControlTotal {
             };
             totals.push(Self { measure, expected: text.to_owned(), line: Some(row.get_line()) });
         }
-        Ok(has_label.then_some(totals))
+        let line = Some(row.get_line());
+        let extra_totals = extra_cells.map(|(measure, expected)| Self { measure, expected, line });
+        Ok(has_label.then(|| totals.into_iter().chain(extra_totals).collect()))
     }
 
     pub(super) fn check_totals(&self, totals: &Totals) -> Result<(), String> {

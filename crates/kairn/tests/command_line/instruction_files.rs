@@ -179,6 +179,22 @@ fn a_descriptive_column_is_not_a_flag_of_the_instruction() {
 }
 
 #[test]
+fn a_control_total_covers_the_amounts_that_the_file_states() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1", "T2"]);
+    let (rows, total) = ("trade_id,amount\nT1,10\nT2,10\n", 27);
+    let command = prepare_command(&workspace, "hold", &format!("{rows}Total,{total}\n"));
+    workspace.expect_error(&command, 1, &format!("but the control total is {total}"));
+    assert_no_trade_is_instructed(&workspace);
+
+    // T3 is not pending, so only its own row fails.
+    let text = format!("Total: {total}\n{rows}T3,7\nTotal,{total}\n");
+    let output = workspace.run_command(&(prepare_command(&workspace, "hold", &text) + " --json"));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 1], "{report}");
+}
+
+#[test]
 fn an_id_is_never_skipped_as_a_title_or_a_total() {
     let workspace = Workspace::start_trading_network("");
     workspace.submit_purchases(&["BND-1", "ALPHA", "EQ 7", "SUM", "XS-3"]);

@@ -43,7 +43,7 @@ pub async fn show_funding(
                 .execute_command(&CommandRequest::FinishRecovery {}, &create_random_key())
                 .await?;
         }
-        Some(action) => _ = client.set_funding_enabled(action == FundingAction::Resume).await?,
+        Some(action) => client.set_funding_enabled(action == FundingAction::Resume).await?,
         None => {}
     }
     let mut node = client.get_status().await?;

@@ -37,6 +37,7 @@ impl Record for ReferenceRow {
     const REQUIRED_COLUMNS: &[&str] = &["trade_id"];
     const OPTIONAL_COLUMNS: &[&str] = &["trade_date"];
     const KEY_NAME: &str = "trade_id and trade_date";
+    const HAS_EXTRA_TOTALS: bool = true;
     /// Any title is a valid id. This finds the usual ids, and [`check_skipped_rows`] the others.
     const IS_DATA_ROW: DataRowPredicate =
         |texts| texts[0].contains(|it: char| it.is_ascii_digit()) && !texts[0].contains([' ', ':']);

@@ -89,7 +89,7 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let Records { rows, lines, totals } = match (&args.member, &args.asset, args.amount) {
         (Some(bic), Some(asset), Some(amount)) => {
             let rows = vec![DepositRow::resolve(&directory, issuer, bic, asset, amount)?];
-            let totals = Totals::compute(rows.iter().map(Record::get_terms));
+            let totals = Totals::from_terms(&rows[0].get_terms());
             Records { rows, lines: Vec::new(), totals }
         }
         _ => {

@@ -1,0 +1,35 @@
+"""A mistyped trade date while one replica's clock is ahead. It needs Debian's `faketime`."""
+
+from datetime import timedelta
+
+import pytest
+from known_issue import check_promise, mark_known_issue
+from msgspec.structs import replace
+from running_network import LIBFAKETIME
+
+
+@pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
+@pytest.mark.parametrize(
+    "is_replica_down", [pytest.param(True, marks=mark_known_issue("F227")), False]
+)
+def test_future_date_delays_no_other_trade(network, monkeypatch, is_replica_down):
+    network.stop_node("replicas/1")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(LIBFAKETIME))
+        patch.setenv("DONT_FAKE_MONOTONIC", "1")
+        patch.setenv("FAKETIME", "+400d")
+        network.start_nodes("replicas/1")
+    network.wait_for_replicas(len(network.replicas))
+    if is_replica_down:
+        network.crash_nodes("replicas/2")
+    network.wait_for_batches(8)
+    assert "accepted" in [network.queue_trade(network.create_trade(f"A{it}")) for it in range(8)]
+
+    trade = network.create_trade("T1")
+    future_trade = replace(trade, trade_date=trade.trade_date + timedelta(30))
+    future_status = network.queue_trade(future_trade)
+    statuses = [network.queue_trade(network.create_trade("T2")) for _ in range(8)]
+    check_promise(
+        statuses[-1] != "queued",
+        f"the future trade is {future_status}, and today's is {statuses[-1]}",
+    )
