@@ -2,7 +2,6 @@
 //! After the last source, the caller must call [`Auditor::finish`].
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::mpsc::sync_channel,
     time::Duration,
@@ -81,18 +80,25 @@ pub fn audit_directories(
     directories: &[PathBuf],
     mut on_progress: impl FnMut(&Auditor, BatchId),
 ) -> Result<(), AuditError> {
-    let mut locations = BTreeMap::new();
+    let mut last_batch = BatchId::FIRST;
     for directory in directories {
         let batches = Chunk::list(environment, directory)
             .map_err(|source| AuditError::Storage { directory: directory.clone(), source })?;
-        locations.extend(batches.into_iter().map(|batch_id| (batch_id, directory)));
+        last_batch = batches.into_iter().fold(last_batch, BatchId::max);
     }
-    let last_batch = locations.last_key_value().map_or(BatchId::FIRST, |(batch_id, _)| *batch_id);
     let (first_batch, workers) = (auditor.get_next_batch(), auditor.workers.clone());
     let read_batch = |batch_id| {
-        let directory = *locations.get(&batch_id).ok_or(AuditError::MissingBatch(batch_id))?;
-        read_chunk(environment, directory, batch_id, &workers)
-            .map_err(|source| AuditError::Storage { directory: directory.clone(), source })
+        // A running replica moves chunks to its archive, which may happen between two of these reads.
+        for directory in directories.iter().rev().cycle().take(2 * directories.len()) {
+            match read_chunk(environment, directory, batch_id, &workers) {
+                Ok(pages) => return Ok(pages),
+                Err(error) if error.is_missing() => {}
+                Err(source) => {
+                    return Err(AuditError::Storage { directory: directory.clone(), source });
+                }
+            }
+        }
+        Err(AuditError::MissingBatch(batch_id))
     };
     std::thread::scope(|scope| {
         // The reader is one chunk ahead.

@@ -36,4 +36,15 @@ async fn audits_a_history_directory_together_with_its_archive() {
     assert_eq!(audit_stored(&directories).unwrap(), network.ledger.settlement().chain().digest);
     assert!(matches!(audit_stored(&directories[..1]), Err(AuditError::MissingBatch(BatchId(1)))));
     assert!(matches!(audit_stored(&[root.path().into()]), Err(AuditError::MissingBatch(_))));
+
+    // The reader is at most two chunks ahead when these move.
+    let (mut auditor, last_batch) =
+        (Auditor::new(&network.genesis), history.get_handle().get_sealed_batch());
+    let mut moved_count = 0;
+    audit_directories(&mut auditor, &environment, &directories, |_, _| {
+        moved_count += history.get_handle().archive_chunks(last_batch).unwrap();
+    })
+    .unwrap();
+    assert!(moved_count > 2, "only {moved_count} chunks have moved");
+    assert_eq!(auditor.finish().unwrap().summary.batch_count, last_batch.0);
 }
