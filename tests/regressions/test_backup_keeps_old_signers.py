@@ -73,3 +73,4 @@ def test_backup_warns_if_its_signers_have_no_majority(network):
     result = network.run_process("backup", "backup")
     assert result.returncode == 0, result.stderr
     assert "needs the keys of a majority of the former replicas" in result.stderr
+    assert "of the former replicas" in network.run_command("backup", "backup")["warning"]

@@ -4,21 +4,28 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::output::print_diagnostic;
+use crate::output::Output;
 
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A bar on a terminal, and otherwise a line at intervals. Dropping it removes the bar.
+/// A bar on a terminal, and otherwise a line at intervals. With `--json` it shows nothing.
+/// Dropping it removes the bar.
 pub struct Progress {
     bar: ProgressBar,
     last_line_time: Instant,
+    output: Output,
 }
 
 impl Progress {
-    pub fn start() -> Self {
+    pub fn start(output: Output) -> Self {
         let style = ProgressStyle::with_template("{bar:30} {percent:>3}% {elapsed} {msg}");
-        let bar = ProgressBar::new(1).with_style(style.expect("the template is valid"));
-        Self { bar: bar.with_finish(ProgressFinish::AndClear), last_line_time: Instant::now() }
+        let bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::new(1) };
+        let bar = bar.with_style(style.expect("the template is valid"));
+        Self {
+            bar: bar.with_finish(ProgressFinish::AndClear),
+            last_line_time: Instant::now(),
+            output,
+        }
     }
 
     pub fn update(&mut self, position: u64, length: u64, message: String) {
@@ -28,7 +35,7 @@ impl Progress {
             self.bar.set_message(message);
         } else if self.last_line_time.elapsed() >= LINE_INTERVAL {
             self.last_line_time = Instant::now();
-            print_diagnostic(&format!("{:>3}% {message}", position * 100 / length.max(1)));
+            self.output.print_notice(&format!("{:>3}% {message}", position * 100 / length.max(1)));
         }
     }
 }

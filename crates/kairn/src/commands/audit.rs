@@ -39,11 +39,12 @@ pub fn run(args: AuditArgs, output: Output) -> anyhow::Result<()> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let auditor = Auditor::new(&genesis).with_threads(thread_count);
     let Some(AuditCommand::Trade { trade_id }) = &args.command else {
-        let summary = audit_history(auditor, &args)?.summary;
+        let summary = audit_history(auditor, &args, output)?.summary;
         return output.print(&summary, || format_summary(&summary));
     };
     let trade_id = TradeId::new(trade_id.as_bytes()).context(TradeRejection::InvalidTradeId)?;
-    let AuditReport { summary, trace } = audit_history(auditor.with_traced_trade(trade_id), &args)?;
+    let AuditReport { summary, trace } =
+        audit_history(auditor.with_traced_trade(trade_id), &args, output)?;
     let batch_count = summary.batch_count;
     ensure!(
         !trace.is_empty(),
@@ -52,8 +53,12 @@ pub fn run(args: AuditArgs, output: Output) -> anyhow::Result<()> {
     output.print(&trace, || trace.iter().map(format_entry).collect())
 }
 
-fn audit_history(mut auditor: Auditor, args: &AuditArgs) -> anyhow::Result<AuditReport> {
-    let mut progress = Progress::start();
+fn audit_history(
+    mut auditor: Auditor,
+    args: &AuditArgs,
+    output: Output,
+) -> anyhow::Result<AuditReport> {
+    let mut progress = Progress::start(output);
     let on_progress = |auditor: &Auditor, last_batch: BatchId| {
         let AuditSummary { batch_count, accepted, .. } = auditor.get_summary();
         let message = format!("batch {batch_count} of {last_batch}, {accepted} trades");

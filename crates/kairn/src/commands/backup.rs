@@ -27,6 +27,8 @@ use crate::{
 /// The signers follow a change of the replicas two batches later.
 const SIGNER_CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const FORMER_SIGNERS_WARNING: &str = "the change of replicas is incomplete, so a restore of this backup \
+    needs the keys of a majority of the former replicas; repeat it once two more batches have settled";
 
 #[derive(Debug, clap::Args)]
 pub struct BackupArgs {
@@ -62,6 +64,7 @@ struct CopyReport {
     summary: BackupSummary,
     replica: ReplicaId,
     received_bytes: u64,
+    warning: Option<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -75,13 +78,17 @@ pub fn run_backup(args: BackupArgs, output: Output) -> anyhow::Result<()> {
     let (environment, directory) = (Environment::from_system(), &args.directory);
     let genesis = args.session.network.load_network()?.genesis;
     if args.verify_only {
-        let summary =
-            crate::block_on(verify_backup(&environment, &genesis, directory, track_progress()))?;
+        let summary = crate::block_on(verify_backup(
+            &environment,
+            &genesis,
+            directory,
+            track_progress(output),
+        ))?;
         return output.print(&summary, || format_summary("Verified", directory, &summary));
     }
-    let report = crate::block_on(copy_from_any_replica(&environment, &genesis, &args))?;
+    let report = crate::block_on(copy_from_any_replica(&environment, &genesis, &args, output))?;
     output.print(&report, || {
-        let CopyReport { summary, replica, received_bytes } = &report;
+        let CopyReport { summary, replica, received_bytes, .. } = &report;
         let summary = format_summary("Wrote and verified", directory, summary);
         format!("{summary}Copied {received_bytes} bytes from replica {replica}.")
     })
@@ -91,11 +98,15 @@ async fn copy_from_any_replica(
     environment: &Environment,
     genesis: &Genesis,
     args: &BackupArgs,
+    output: Output,
 ) -> anyhow::Result<CopyReport> {
     let client = args.session.create_client("auditor")?;
     // This updates the replica set.
     client.get_directory(u32::MAX, u32::MAX).await?;
-    wait_for_current_signers(&client).await;
+    let warning = (!wait_for_current_signers(&client).await).then_some(FORMER_SIGNERS_WARNING);
+    if let Some(warning) = warning {
+        output.print_notice(&format!("warning: {warning}"));
+    }
     let leader = client.get_status().await?.leader;
     let mut replicas = client.list_replicas();
     replicas.retain(|replica| args.replica.is_none_or(|id| id == replica.id.0));
@@ -105,10 +116,11 @@ async fn copy_from_any_replica(
     let mut causes = Vec::new();
     for replica in replicas {
         let channel = connector.create_channel(&replica.address, replica.key);
-        match create_backup(environment, genesis, channel, &args.directory, track_progress()).await
+        match create_backup(environment, genesis, channel, &args.directory, track_progress(output))
+            .await
         {
             Ok((summary, received_bytes)) => {
-                return Ok(CopyReport { summary, replica: replica.id, received_bytes });
+                return Ok(CopyReport { summary, replica: replica.id, received_bytes, warning });
             }
             Err(error) => causes.push(format!("\n  from replica {}: {error:#}", replica.id)),
         }
@@ -120,21 +132,18 @@ async fn copy_from_any_replica(
 }
 
 /// A backup keeps the signers of its time, and a restore needs a majority of their keys. It is taken
-/// with the former signers only if no batch settles in time.
-async fn wait_for_current_signers(client: &Client) {
+/// with the former signers only if no batch settles in time, and then this returns false.
+async fn wait_for_current_signers(client: &Client) -> bool {
     let deadline = Instant::now() + SIGNER_CHANGE_TIMEOUT;
     while let problems = fetch_problems(client).await
         && has_problem(&problems, ["signers_changing", "no_signer_majority"])
     {
         if problems.iter().any(|problem| problem.is_outage) || Instant::now() >= deadline {
-            eprintln!(
-                "warning: the change of replicas is incomplete, so a restore of this backup needs the \
-                 keys of a majority of the former replicas; repeat it once two more batches have settled"
-            );
-            return;
+            return false;
         }
         sleep(SIGNER_POLL_INTERVAL).await;
     }
+    true
 }
 
 fn has_problem(problems: &[Problem], codes: [&str; 2]) -> bool {
@@ -164,7 +173,7 @@ pub fn run_restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
             &directory,
             &config,
             args.allow_lost_majority,
-            track_progress(),
+            track_progress(output),
         ))
     });
     let report = RestoreReport {
@@ -188,8 +197,8 @@ pub fn run_restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
     })
 }
 
-fn track_progress() -> impl FnMut(BatchId, BatchId) {
-    let mut progress = Progress::start();
+fn track_progress(output: Output) -> impl FnMut(BatchId, BatchId) {
+    let mut progress = Progress::start(output);
     move |batch_id, last_batch| {
         progress.update(batch_id.0, last_batch.0, format!("batch {batch_id} of {last_batch}"))
     }

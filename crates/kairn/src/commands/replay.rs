@@ -4,10 +4,7 @@ use std::{path::PathBuf, time::Instant};
 
 use kairn_scenario::{ReplayProgress, replay_scenario};
 
-use crate::{
-    output::{Output, print_diagnostic},
-    progress::Progress,
-};
+use crate::{output::Output, progress::Progress};
 
 #[derive(Debug, clap::Args)]
 pub struct ReplayArgs {
@@ -25,7 +22,7 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
     let start = Instant::now();
     // The replay reports a missing file itself.
     let byte_count = args.scenario.join("trades.csv").metadata().map_or(0, |file| file.len());
-    let mut progress = Progress::start();
+    let mut progress = Progress::start(output);
     let mut state = ReplayProgress::default();
     let totals = replay_scenario(&args.scenario, &args.output, !args.no_readmission, &mut |new| {
         state = new;
@@ -35,7 +32,7 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
     drop(progress);
     if state.rejected_count > 0 {
         let ReplayProgress { rejected_count, row_count, .. } = state;
-        print_diagnostic(&format!(
+        output.print_notice(&format!(
             "warning: {rejected_count} of {row_count} rows rejected; acks.csv gives the reasons"
         ));
     }
