@@ -1,14 +1,15 @@
 //! Care of the data directory: its owner and its free space.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use futures::future::join_all;
 use kairn_platform::Environment;
-use kairn_protocol::NetworkId;
-use kairn_storage::{Format, read_value, write_value};
+use kairn_protocol::{BatchId, NetworkId, RULES_5};
+use kairn_storage::{Format, StorageError, read_value, write_value};
 
 use crate::{
     ReplicaConfig, ReplicaError, leader,
@@ -17,31 +18,70 @@ use crate::{
 };
 
 const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 1 };
+/// The same contents, once rules 5 are activated. Release 0.5.0 then refuses to start. Otherwise every
+/// replica could go back to it before the first batch of those rules, and all would stop there.
+const RULES_5_OWNER_FORMAT: Format = Format { version: 2, ..OWNER_FORMAT };
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// A starting peer needs less than this to find this replica at one of its addresses.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Records which replica of which network owns the data directory, and refuses another's.
+/// Returns the format of that record.
 pub(crate) fn check_directory_owner(
     environment: &Environment,
     config: &ReplicaConfig,
     network_id: NetworkId,
-) -> Result<(), ReplicaError> {
-    let path = config.data_directory.join("owner");
-    match read_value::<(NetworkId, u64)>(environment, &path, OWNER_FORMAT) {
-        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(()),
+) -> Result<Format, ReplicaError> {
+    let read_owner = |format| {
+        (format, read_value::<(NetworkId, u64)>(environment, &get_owner_path(config), format))
+    };
+    let (format, owner) = match read_owner(OWNER_FORMAT) {
+        (_, Err(StorageError::UnsupportedVersion { .. })) => read_owner(RULES_5_OWNER_FORMAT),
+        result => result,
+    };
+    match owner {
+        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(format),
         Ok(Some((network_id, id))) => Err(ReplicaError::Config(format!(
             "{} belongs to replica {id} of network {network_id}",
             config.data_directory.display()
         ))),
         Err(error) if !error.is_corrupt() => Err(error.into()),
-        _ => Ok(write_value(environment, &path, OWNER_FORMAT, &(network_id, config.id))?),
+        _ => write_owner(environment, config, network_id, OWNER_FORMAT).map(|()| OWNER_FORMAT),
     }
 }
 
+fn get_owner_path(config: &ReplicaConfig) -> PathBuf {
+    config.data_directory.join("owner")
+}
+
+fn write_owner(
+    environment: &Environment,
+    config: &ReplicaConfig,
+    network_id: NetworkId,
+    format: Format,
+) -> Result<(), ReplicaError> {
+    Ok(write_value(environment, &get_owner_path(config), format, &(network_id, config.id))?)
+}
+
+/// Follows the activation of rules 5 and its cancellation. A replay may not have reached either yet.
+async fn update_owner_format(node: &Arc<Node>, stored: Format) -> Result<Format, ReplicaError> {
+    let has_rules_5 = node.get_directory().get_rules_version(BatchId(u64::MAX)) >= RULES_5;
+    let format = if has_rules_5 { RULES_5_OWNER_FORMAT } else { OWNER_FORMAT };
+    if format.version == stored.version || !(has_rules_5 || *node.is_serving.borrow()) {
+        return Ok(stored);
+    }
+    let write =
+        move |node: &Node| write_owner(&node.environment, &node.config, node.network_id, format);
+    node.run_blocking(write).await.map(|()| format)
+}
+
 /// Polls the peers. Refuses new trades while this disk is nearly full, or while no majority has free space.
-pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {
+pub(crate) async fn monitor_health(
+    node: Arc<Node>,
+    mut owner_format: Format,
+) -> Result<(), ReplicaError> {
     loop {
+        owner_format = update_owner_format(&node, owner_format).await?;
         let space = node
             .run_blocking(|node| {
                 node.environment.file_system.get_disk_space(&node.config.data_directory)

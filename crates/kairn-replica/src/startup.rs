@@ -114,7 +114,7 @@ pub(crate) async fn run_replica_with_console(
     environment.file_system.create_directory(&config.data_directory)?;
     let _lock = environment.file_system.lock_directory(&config.data_directory)?;
     backup::check_restore_finished(&environment, &config)?;
-    maintenance::check_directory_owner(&environment, &config, network_id)?;
+    let owner_format = maintenance::check_directory_owner(&environment, &config, network_id)?;
 
     let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
     let genesis_voters: BTreeSet<_> =
@@ -242,7 +242,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(relay::forward_own_commands(node.clone()));
     supervisor.spawn(backup::record_first_service(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
-    supervisor.spawn(maintenance::monitor_health(node.clone()));
+    supervisor.spawn(maintenance::monitor_health(node.clone(), owner_format));
     supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
     if let [first] = network.genesis.replicas[..] {
         supervisor.spawn(peer::report_growth(node.clone(), first.id));

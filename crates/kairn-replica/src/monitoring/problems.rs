@@ -43,6 +43,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         });
         let retention_days = node.get_directory().parameters().retention_days;
         problems.extend(find_signer_problem(node));
+        problems.extend(find_rules_problem(node, &view));
         problems.extend(
             find_schedule_problem(&view, has_trades, time_ms)
                 .or_else(|| find_funding_problem(&batches)),
@@ -128,8 +129,6 @@ fn find_signer_problem(node: &Node) -> Option<Problem> {
     let mut running: Vec<_> = node.peers.list_health().iter().map(|it| it.status.replica).collect();
     running.push(node.id);
     let count_running = |set: &[ReplicaId]| set.iter().filter(|id| running.contains(id)).count();
-    let format_ids =
-        |set: &[ReplicaId]| Vec::from_iter(set.iter().map(|id| id.to_string())).join(", ");
     // A replica that serves is in contact with a majority of the voters.
     let mut other_sets = signer_sets.iter().filter(|set| !set.iter().eq(&voters));
     if let Some(signers) = other_sets.find(|set| count_running(set) <= set.len() / 2) {
@@ -149,6 +148,27 @@ fn find_signer_problem(node: &Node) -> Option<Problem> {
         count_running(signers)
     );
     Some(Problem::new_warning("signers_changing", message))
+}
+
+/// The ledger checks the replicas' reports only when it accepts an activation.
+fn find_rules_problem(node: &Node, view: &PipelineView) -> Option<Problem> {
+    let directory = node.get_directory();
+    let (first_batch, version) = directory.list_activations().pop()?;
+    let mut ids = Vec::from_iter(directory.list_replica_keys().iter().map(|replica| replica.id));
+    ids.retain(|id| directory.get_reported_rules(*id).is_some_and(|it| (1..version).contains(&it)));
+    (first_batch > view.pipeline.last_frozen && !ids.is_empty()).then(|| {
+        let message = format!(
+            "Rules {version} apply from batch {first_batch}, at which each replica that lacks them stops: \
+             {}. Upgrade those, or cancel with `kairn operator activate-rules {} --first-batch {first_batch}`.",
+            format_ids(&ids),
+            directory.get_rules_version(view.pipeline.last_frozen)
+        );
+        Problem::new_warning("rules_unsupported", message)
+    })
+}
+
+fn format_ids(ids: &[ReplicaId]) -> String {
+    Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }
 
 fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) -> Option<Problem> {

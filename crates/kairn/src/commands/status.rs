@@ -9,13 +9,13 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query,
-    RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
+    Answer, BatchId, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem,
+    Query, RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
 };
 use serde::Serialize;
 
 use self::format::{format_batches, format_status};
-use super::operator::gateways::list_gateways;
+use super::operator::{gateways::list_gateways, rules::find_last_activation};
 use crate::{
     output::{Output, format_list},
     session::SessionArgs,
@@ -42,10 +42,18 @@ pub struct NetworkStatus {
     is_paused: Option<bool>,
     history_epoch: Option<HistoryEpoch>,
     history_copies: Option<HistoryCopies>,
+    /// An accepted activation whose first batch has not frozen.
+    pending_rules: Option<PendingRules>,
     /// Outages first.
     pub problems: Vec<Problem>,
     pub replicas: Vec<ReplicaEntry>,
     gateways: Vec<GatewayView>,
+}
+
+#[derive(Serialize)]
+struct PendingRules {
+    version: u32,
+    first_batch: BatchId,
 }
 
 #[derive(Default, Serialize)]
@@ -135,7 +143,8 @@ pub async fn fetch_replicas(client: &Client) -> Result<Vec<ReplicaInfo>, ClientE
 pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> NetworkStatus {
     let client = &client.with_timeout(REPLICA_TIMEOUT);
     let replicas = join_all(replicas.into_iter().map(|it| query_replica(client, it)));
-    let (replicas, gateways) = tokio::join!(replicas, list_gateways(client));
+    let (replicas, gateways, activation) =
+        tokio::join!(replicas, list_gateways(client), find_last_activation(client));
     let is_available = has_serving_majority(&replicas);
     let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
     let view = views.max_by_key(|(status, _)| rank_status(status)).map(|(_, view)| view);
@@ -147,6 +156,9 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
         is_paused: view.map(|view| view.is_paused),
         history_epoch: view.and_then(|view| view.epochs.last().copied()),
         history_copies: HistoryCopies::from_statuses(&storage),
+        pending_rules: (activation.ok().flatten())
+            .filter(|(_, version)| view.is_some_and(|view| view.rules_version < *version))
+            .map(|(first_batch, version)| PendingRules { version, first_batch }),
         problems: merge_problems(&replicas, is_available, view),
         replicas,
         gateways,

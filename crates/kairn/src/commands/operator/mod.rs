@@ -6,7 +6,7 @@ pub mod gateways;
 mod genesis;
 mod replica_guards;
 mod replicas;
-mod rules;
+pub mod rules;
 
 use std::path::PathBuf;
 

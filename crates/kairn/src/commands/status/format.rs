@@ -74,6 +74,9 @@ fn format_summary(network: &NetworkStatus) -> String {
         ]);
     }
     fields.extend(network.rules_version.map(|version| ("rules", version.to_string())));
+    fields.extend(network.pending_rules.as_ref().map(|pending| {
+        ("pending", format!("rules {} from batch {}", pending.version, pending.first_batch))
+    }));
     fields.extend(network.history_copies.map(|it| ("history", format_copies(network, it))));
     fields.extend(network.history_epoch.map(|epoch| {
         ("history epoch", format!("{}, from log index {}", epoch.id, epoch.first_index))
