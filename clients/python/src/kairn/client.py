@@ -1,5 +1,6 @@
 """The client of one member node."""
 
+import copy
 import functools
 import itertools
 import os
@@ -51,6 +52,8 @@ from .transport import OrderToken, Transport, iterate_attempts
 
 # Large enough to hide the round trip, and small enough that a retry repeats little.
 REQUEST_TRADES = 50_000
+SHARED_TIMEOUT_MS = 2000
+UNANSWERED_STATUSES = ("queued", "unknown")
 YIELD_TRADES = 500
 LONG_POLL_SECONDS = 20
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7300"
@@ -100,6 +103,9 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
     return request
 
 
+_SubmissionCombiner = RequestCombiner[_EncodedTrade, TradeResult, OrderToken]
+
+
 def _has_rejection(response: bytes) -> bool:
     results = decode_json(response, _SubmitResponse).results
     return any(result.status == "rejected" for result in results)
@@ -137,9 +143,7 @@ class MemberClient:
             raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
-        self._combiners: dict[
-            tuple[int, bool | None], RequestCombiner[_EncodedTrade, TradeResult]
-        ] = {}
+        self._combiners: dict[tuple[int, bool | None], _SubmissionCombiner] = {}
 
     @classmethod
     def from_config(cls, path: str | PathLike[str], *, timeout_seconds: float = 60.0) -> Self:
@@ -181,8 +185,10 @@ class MemberClient:
         results: list[TradeResult] = []
         encoded = map(_encode_trade, trades)
         request = _take_request(encoded)
+        if not request:
+            return results
         if len(request) < REQUEST_TRADES:
-            return self._get_combiner(holds_conflicts).send_items(request) if request else []
+            return self._submit_until_answered(request, holds_conflicts, is_combined=True)
         # This thread builds the next request while the node handles the current one. Only one is
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
@@ -200,50 +206,81 @@ class MemberClient:
                     ) from error
         return results
 
-    def _get_combiner(
-        self, holds_conflicts: bool | None
-    ) -> RequestCombiner[_EncodedTrade, TradeResult]:
+    def _get_combiner(self, holds_conflicts: bool | None) -> _SubmissionCombiner:
         """Each process has its own, because a fork copies the locks and items of other threads."""
         key = (os.getpid(), holds_conflicts)
         if key not in self._combiners:
-            send = functools.partial(self._submit_until_answered, holds_conflicts=holds_conflicts)
+            send = functools.partial(self._submit_combined, holds_conflicts=holds_conflicts)
             self._combiners.setdefault(key, RequestCombiner(send))
         return self._combiners[key]
 
-    def _submit_until_answered(
-        self, trades: list[_EncodedTrade], holds_conflicts: bool | None
-    ) -> list[TradeResult]:
-        query = {} if holds_conflicts is None else {"holds_conflicts": str(holds_conflicts).lower()}
-        results: dict[int, TradeResult] = {}
-        unanswered = list(range(len(trades)))
+    def _submit_combined(
+        self, trades: list[_EncodedTrade], is_shared: bool, holds_conflicts: bool | None
+    ) -> tuple[list[TradeResult], OrderToken]:
+        """A shared request has a short timeout, so that a queued trade blocks no other caller."""
         order = OrderToken(is_renewable=True)
-        for remaining_seconds in iterate_attempts(self._timeout_seconds):
-            body = {"trades": [trades[index] for index in unanswered]}
+        timeout_ms = SHARED_TIMEOUT_MS if is_shared else None
+        results = self._send_trades(
+            trades, holds_conflicts, order, self._timeout_seconds, timeout_ms
+        )
+        return results, order
+
+    def _send_trades(
+        self,
+        trades: list[_EncodedTrade],
+        holds_conflicts: bool | None,
+        order: OrderToken,
+        timeout_seconds: float,
+        node_timeout_ms: int | None = None,
+    ) -> list[TradeResult]:
+        flag = None if holds_conflicts is None else str(holds_conflicts).lower()
+        response = self._transport.send_request(
+            "POST",
+            "/v1/trades",
+            timeout_seconds,
+            query={"holds_conflicts": flag, "timeout_ms": node_timeout_ms},
+            body={"trades": trades},
+            is_idempotent=True,
+            order=order,
+            has_rejection=_has_rejection,
+        )
+        return decode_json(response, _SubmitResponse).results
+
+    def _submit_until_answered(
+        self,
+        trades: list[_EncodedTrade],
+        holds_conflicts: bool | None,
+        *,
+        is_combined: bool = False,
+    ) -> list[TradeResult]:
+        deadline = time.monotonic() + self._timeout_seconds
+        if is_combined:
+            results, shared_order = self._get_combiner(holds_conflicts).send_items(trades)
+            order = copy.copy(shared_order)
+        else:
+            order = OrderToken(is_renewable=True)
+            results = self._send_trades(trades, holds_conflicts, order, self._timeout_seconds)
+        unanswered = [
+            index
+            for index, result in zip(range(len(trades)), results, strict=True)
+            if result.status in UNANSWERED_STATUSES
+        ]
+        if not unanswered:
+            return results
+        # The first item stands for the attempt above, so each repeat follows a backoff.
+        for remaining_seconds in itertools.islice(
+            iterate_attempts(deadline - time.monotonic()), 1, None
+        ):
+            repeats = [trades[index] for index in unanswered]
             try:
-                response = self._transport.send_request(
-                    "POST",
-                    "/v1/trades",
-                    remaining_seconds,
-                    query=query,
-                    body=body,
-                    is_idempotent=True,
-                    order=order,
-                    has_rejection=_has_rejection,
-                )
+                answers = self._send_trades(repeats, holds_conflicts, order, remaining_seconds)
             except (ApiError, UnavailableError):
-                if not results:
-                    raise
                 break
-            answers = decode_json(response, _SubmitResponse).results
-            statuses = {answer.status for answer in answers}
-            if len(answers) == len(trades) and statuses.isdisjoint(("queued", "unknown")):
-                return answers
-            results.update(zip(unanswered, answers, strict=True))
-            unanswered = [
-                index for index in unanswered if results[index].status in ("queued", "unknown")
-            ]
+            for index, answer in zip(unanswered, answers, strict=True):
+                results[index] = answer
+            unanswered = [it for it in unanswered if results[it].status in UNANSWERED_STATUSES]
             if not unanswered:
-                return list(results.values())
+                return results
         raise OutcomeUnknownError(
             f"{len(unanswered)} trades have no answer, the first being {results[unanswered[0]]}. "
             "Submit the trades again"
