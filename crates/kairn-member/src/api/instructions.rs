@@ -112,7 +112,7 @@ pub(super) async fn instruct_trades(
 }
 
 /// Returns one result for each of `numbers`.
-async fn send_instructions(
+pub(super) async fn send_instructions(
     node: &MemberNode,
     (instruction, start): (Instruction, RequestStart),
     numbers: Vec<TradeNumber>,

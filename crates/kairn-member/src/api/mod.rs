@@ -10,6 +10,7 @@ mod cursor;
 mod earlier_spelling;
 mod error;
 mod events;
+mod expired_trades;
 mod freshness;
 mod id_holds;
 mod instruction_commands;

@@ -14,6 +14,7 @@ use kairn_protocol::{
     RULES_4, Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date,
     parse_trade_id,
 };
+use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -25,6 +26,7 @@ use super::{
     ApiState,
     earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
+    expired_trades::{ExpiredRows, UNKNOWN_REASON},
     freshness::wait_for_own_commands,
     names::Names,
     padded_ids::REJECTION_REASON,
@@ -88,10 +90,14 @@ pub(super) async fn submit_trades(
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
     let deadline = Instant::now() + timeout;
-    if parameters.holds_conflicts.unwrap_or(node.holds_conflicts()) {
+    let holds_conflicts = parameters.holds_conflicts.unwrap_or(node.holds_conflicts());
+    if holds_conflicts {
         check_repeated_rows(node.context(), &rows.trades, start, timeout).await?;
     }
-    let queued = node.submit_request(&rows.trades, parameters.holds_conflicts, start);
+    let expired = ExpiredRows::find_rows(&node, &rows.trades).await;
+    let other_trades = expired.list_other_trades(&rows.trades);
+    let queued_trades = other_trades.as_deref().unwrap_or(&rows.trades);
+    let queued = node.submit_request(queued_trades, Some(holds_conflicts), start);
     let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
         let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));
         return Err(ApiError::outbox_full(message));
@@ -101,7 +107,17 @@ pub(super) async fn submit_trades(
     let invalid_rows = rows.rows.iter().filter_map(|row| row.as_ref().err());
     state.order.add_submission_barriers(invalid_rows.filter_map(|row| row.subject));
     // The header is sent now, and tells the caller that its next request cannot overtake this one.
-    let chunks = wait_for_answers(node, submission, deadline).map(|answers| {
+    let answers = async move {
+        let mut answers = wait_for_answers(&node, submission, deadline).await;
+        let (request, acks) =
+            ((&rows.trades[..], holds_conflicts, start), &mut answers.progress.acks);
+        answers.unknown_indexes = expired.answer_rows(&node, request, acks, deadline).await;
+        if acks.contains(&Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))) {
+            wait_for_own_commands(&node).await;
+        }
+        (rows, answers)
+    };
+    let chunks = answers.map(|(rows, answers)| {
         assert_eq!(answers.progress.acks.len(), rows.trades.len(), "each trade has one ack slot");
         let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
         let shared = Arc::new((rows, answers));
@@ -179,7 +195,7 @@ fn describe_delay(node: &MemberNode) -> String {
 }
 
 async fn wait_for_answers(
-    node: MemberNode,
+    node: &MemberNode,
     mut submission: Submission,
     deadline: Instant,
 ) -> Answers {
@@ -188,17 +204,17 @@ async fn wait_for_answers(
     let is_queued = !matches!(answered, Ok(Ok(())))
         && context.outbox.flush_queued_trades().await.is_ok()
         && context.outbox.read(|outbox| outbox.check_active().is_ok());
-    let progress = submission.into_progress();
-    if progress.acks.contains(&Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))) {
-        wait_for_own_commands(&node).await;
-    }
-    Answers { progress, queue_reason: is_queued.then(|| describe_delay(&node)) }
+    let (progress, queue_reason) =
+        (submission.into_progress(), is_queued.then(|| describe_delay(node)));
+    Answers { progress, queue_reason, unknown_indexes: FxHashSet::default() }
 }
 
 struct Answers {
     progress: SubmissionProgress,
     /// Set if the unanswered trades are on disk, and this node will send them.
     queue_reason: Option<String>,
+    /// The trades without an answer that are not in the outbox; see [`ExpiredRows`].
+    unknown_indexes: FxHashSet<usize>,
 }
 
 /// A trade that the node rejects by itself.
@@ -288,7 +304,12 @@ impl Rows {
 }
 
 fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) {
-    let Answers { progress, queue_reason } = answers;
+    let Answers { progress, queue_reason, unknown_indexes } = answers;
+    if unknown_indexes.contains(&trade_index) {
+        (result.status, result.reason) =
+            (SubmissionStatus::Unknown, Some(UNKNOWN_REASON.to_owned()));
+        return;
+    }
     let ack = progress.acks[trade_index];
     result.is_counterparty_trade_held =
         ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));

@@ -1,0 +1,144 @@
+//! Answers the rows that name a pending trade whose date is outside the retention window.
+//!
+//! The ledger rejects every such row for its date, although the trade can still settle. The books have the
+//! trade, so the node answers a repeat with `duplicate`, and holds the trade for a conflict.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kairn_protocol::{Instruction, TradeAck, TradeDate, TradeNumber, TradeRejection};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, timeout_at};
+
+use super::instructions::send_instructions;
+use crate::{BookedTrade, Books, MemberNode, NewTrade, PendingTrade, request_order::RequestStart};
+
+const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
+/// The time for the look-up and the holds, if the request's own timeout leaves less.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) const UNKNOWN_REASON: &str = "trade_date is outside the retention window, and the node \
+    could not look up or hold a pending trade with this trade_id in time; repeat the row";
+
+#[derive(Clone, Copy)]
+enum Verdict {
+    Repeat(TradeNumber),
+    /// It has the number of the trade if the row's conflict flag applies to it.
+    Conflict(Option<TradeNumber>),
+}
+
+/// The rows of a submission that the books answer, by index.
+#[derive(Default)]
+pub(super) struct ExpiredRows(BTreeMap<usize, Verdict>);
+
+impl ExpiredRows {
+    /// Finds those of `trades`, which are sorted by date, that need not go to the outbox. There, a row could
+    /// get its rejection when no request waits for it.
+    pub async fn find_rows(node: &MemberNode, trades: &[NewTrade]) -> Self {
+        let context = node.context();
+        let retention_days = context.directory.get().parameters().retention_days;
+        let compute_floor = |date: TradeDate| TradeDate(date.0.saturating_sub(retention_days));
+        let today = TradeDate::from_time_ms(context.disk.environment.get_time_ms());
+        // An ordinary submission must not wait for the books' lock.
+        if trades.first().is_none_or(|trade| trade.trade_date >= compute_floor(today)) {
+            return Self::default();
+        }
+        let floor = compute_floor(node.read_books(|books| books.checkpoint().date).await);
+        let rows = trades.iter().copied().take_while(|trade| trade.trade_date < floor).enumerate();
+        Self(find_verdicts(node, rows.collect()).await)
+    }
+
+    /// Returns the other `trades`, or `None` if those are all.
+    pub fn list_other_trades(&self, trades: &[NewTrade]) -> Option<Vec<NewTrade>> {
+        let others = trades.iter().enumerate().filter(|(index, _)| !self.0.contains_key(index));
+        (!self.0.is_empty()).then(|| others.map(|(_, trade)| *trade).collect())
+    }
+
+    /// Takes the `acks` of the other trades, and leaves one for each of `trades`. Returns the indexes of the
+    /// rows whose answer is unknown although they are not queued.
+    pub async fn answer_rows(
+        mut self,
+        node: &MemberNode,
+        (trades, holds_conflicts, start): (&[NewTrade], bool, RequestStart),
+        acks: &mut Vec<Option<TradeAck>>,
+        deadline: Instant,
+    ) -> FxHashSet<usize> {
+        if !self.0.is_empty() {
+            let mut others = std::mem::take(acks).into_iter();
+            let get_ack = |index| if self.0.contains_key(&index) { None } else { others.next()? };
+            *acks = (0..trades.len()).map(get_ack).collect();
+        }
+        let (context, deadline) = (node.context(), deadline.max(Instant::now() + MIN_TIMEOUT));
+        let mut unknown_indexes = FxHashSet::default();
+        let rejected = (0..trades.len()).filter(|index| acks[*index] == Some(OUTSIDE_WINDOW));
+        let rejected = Vec::from_iter(rejected.map(|index| (index, trades[index])));
+        if !rejected.is_empty() {
+            match timeout_at(deadline, context.wait_for_log_end()).await {
+                Ok(Ok(_)) => self.0.extend(find_verdicts(node, rejected).await),
+                _ => unknown_indexes.extend(rejected.iter().map(|(index, _)| index)),
+            }
+        }
+        let holds_conflicts = holds_conflicts && context.role.get_state().has_rules_4();
+        let (mut hold_indexes, mut numbers) = (Vec::new(), Vec::new());
+        for (index, verdict) in self.0 {
+            acks[index] = Some(match verdict {
+                Verdict::Repeat(number) => TradeAck::Duplicate(number),
+                Verdict::Conflict(_) => TradeAck::Rejected(TradeRejection::ConflictingTerms),
+            });
+            if let Verdict::Conflict(Some(number)) = verdict
+                && holds_conflicts
+                && !context.order.is_released_since(&start, trades[index].to_subject())
+            {
+                hold_indexes.push(index);
+                numbers.push(number);
+            }
+        }
+        if !numbers.is_empty() {
+            let holds = send_instructions(node, (Instruction::Hold, start), numbers);
+            match timeout_at(deadline, holds).await {
+                Ok(Ok(results)) => {
+                    for (index, _) in hold_indexes.iter().zip(results).filter(|it| it.1.is_ok()) {
+                        acks[*index] =
+                            Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+                    }
+                }
+                _ => unknown_indexes.extend(hold_indexes),
+            }
+        }
+        unknown_indexes.iter().for_each(|index| acks[*index] = None);
+        unknown_indexes
+    }
+}
+
+async fn find_verdicts(
+    node: &MemberNode,
+    rows: Vec<(usize, NewTrade)>,
+) -> BTreeMap<usize, Verdict> {
+    if rows.is_empty() {
+        return BTreeMap::new();
+    }
+    let search = move |books: &Books| {
+        let dates = FxHashSet::from_iter(rows.iter().map(|(_, row)| row.trade_date));
+        let ids = FxHashSet::from_iter(rows.iter().map(|(_, row)| row.trade_id));
+        let pending =
+            books.iter_pending(TradeNumber(0)).filter(|PendingTrade { trade, .. }| {
+                dates.contains(&trade.trade_date) && ids.contains(&trade.trade_id)
+            });
+        let pending =
+            FxHashMap::from_iter(pending.map(|it| ((it.trade.trade_date, it.trade.trade_id), it)));
+        let verdicts = rows.iter().filter_map(|(index, row)| {
+            Some((*index, decide_row(row, pending.get(&(row.trade_date, row.trade_id))?)?))
+        });
+        verdicts.collect()
+    };
+    node.read_books(search).await
+}
+
+/// Returns `None` for a match, which only the ledger can record. Without it, the trade cannot settle.
+fn decide_row(row: &NewTrade, pending: &PendingTrade) -> Option<Verdict> {
+    let BookedTrade { number, terms, is_own_submission, .. } = pending.trade;
+    if row.terms == terms {
+        return (is_own_submission || !pending.is_unmatched).then_some(Verdict::Repeat(number));
+    }
+    let can_hold = !is_own_submission && row.terms.counterparty == terms.counterparty;
+    Some(Verdict::Conflict(can_hold.then_some(number)))
+}

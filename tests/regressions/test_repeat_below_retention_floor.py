@@ -1,0 +1,71 @@
+"""Submissions of a trade that is still pending when the retention floor passes its date."""
+
+from datetime import timedelta
+
+import pytest
+from msgspec.structs import replace
+from running_network import LIBFAKETIME
+
+pytestmark = pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
+DAY_MS = 86_400_000
+# With the default `retention_days`, the floor is 5 days before the ledger's date.
+DAY_COUNTS = [6, 5]
+
+
+def roll_trade(network, monkeypatch, day_count):
+    """Return a sale, submitted by its seller, that has lacked its security for `day_count` days."""
+    network.run_command("operator", "parameters", f"--max-clock-step-ms={7 * DAY_MS}")
+    trade = network.create_trade("T1")
+    with network.connect_member(network.seller) as seller:
+        balance = seller.get_balances().get_balance(trade.isin)
+        seller.withdraw(trade.isin, balance, idempotency_key="all")
+        seller.submit_trade(trade)
+    network.kill_nodes()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(LIBFAKETIME))
+        patch.setenv("DONT_FAKE_MONOTONIC", "1")
+        patch.setenv("FAKETIME", f"+{day_count}d")
+        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
+    for bic in (network.buyer, network.seller):
+        network.wait_for_member(bic)
+    network.wait_for_batches(3)
+    return trade
+
+
+def deposit_security(network, trade):
+    """Return the trade's status once its seller has cover."""
+    network.run_command("deposit", network.seller, trade.isin, trade.quantity)
+    network.wait_for_batches(4)
+    with network.connect_buyer() as buyer:
+        return buyer.get_trade(trade.trade_id, trade.trade_date).status
+
+
+@pytest.mark.parametrize("day_count", DAY_COUNTS)
+def test_repeat_of_a_pending_trade_is_not_rejected(network, monkeypatch, day_count):
+    trade = roll_trade(network, monkeypatch, day_count)
+    with network.connect_member(network.seller) as seller:
+        [result] = seller.submit_trades([trade])
+    assert deposit_security(network, trade) == "settled"
+    assert result.status == "duplicate", f"the trade settled after the answer {result}"
+
+
+@pytest.mark.parametrize("day_count", DAY_COUNTS)
+def test_conflicting_submission_holds_a_pending_trade(network, monkeypatch, day_count):
+    trade = roll_trade(network, monkeypatch, day_count)
+    with network.connect_buyer() as buyer:
+        [result] = buyer.submit_trades([replace(trade, amount=1)])
+    status = deposit_security(network, trade)
+    assert status == "pending", f"the trade is {status} after the answer {result}"
+
+
+def test_rows_of_one_request_get_their_own_answers(network, monkeypatch):
+    trade = roll_trade(network, monkeypatch, 6)
+    recent = replace(trade, trade_date=trade.trade_date + timedelta(days=6))
+    rows = [recent, replace(trade, trade_id="T2"), trade, replace(trade, amount=1)]
+    with network.connect_buyer() as buyer:
+        results = buyer.submit_trades(rows, holds_conflicts=False)
+        assert [it.status for it in results] == ["accepted", "rejected", "duplicate", "rejected"]
+        assert not buyer.get_trade("T1", trade.trade_date).pending.is_held
+    # The outbox would send the row when no request waits to hold the trade.
+    network.crash_nodes(*network.replicas)
+    assert network.queue_trade(replace(trade, amount=1)) == "unknown"
