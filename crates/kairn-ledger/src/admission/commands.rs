@@ -60,7 +60,8 @@ impl Admission {
         index: &mut EntryIndex,
     ) -> Result<Action, Rejection> {
         match (signer, prepared.command) {
-            (Principal::Member(_), Command::Fence) => {
+            (Principal::Member(member), Command::Fence) => {
+                self.refused_groups.fence_sequences(member, sequence);
                 self.signers.fence_sequences(signer, sequence);
                 Ok(decide_done(Effect::None))
             }
@@ -127,6 +128,7 @@ impl Admission {
                 return Ok(decide_done(Effect::None));
             }
             Command::ClaimEpoch { node, is_promoted, .. } => {
+                self.refused_groups.fence_sequences(member, sequence);
                 self.set_active_node(member, node, is_promoted);
                 return Ok(decide_done(Effect::None));
             }

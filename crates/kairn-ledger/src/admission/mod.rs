@@ -7,6 +7,7 @@ mod exposure;
 mod marked_ids;
 mod nodes;
 mod order;
+mod refused_groups;
 mod row_rules;
 mod signers;
 mod trades;
@@ -30,6 +31,7 @@ use self::{
     marked_ids::MarkedIds,
     nodes::MemberNode,
     order::CommandOrder,
+    refused_groups::RefusedGroups,
     signers::{Signers, StoredResult},
     trades::StoredAcks,
 };
@@ -63,6 +65,7 @@ pub struct Admission {
     /// which their counterparties could not hold beforehand, so each of their new trades is unmatched.
     recovering_members: BTreeSet<MemberId>,
     marked_ids: MarkedIds,
+    refused_groups: RefusedGroups,
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
 }
@@ -98,6 +101,7 @@ impl Admission {
             recovery: RecoveryState::default(),
             recovering_members: BTreeSet::new(),
             marked_ids: MarkedIds::default(),
+            refused_groups: RefusedGroups::default(),
             reported_date: TradeDate(0),
         })
     }
@@ -202,7 +206,7 @@ impl Admission {
                         }
                     }
                 }
-                Ok(None) => self.find_refusal(&command, index).map(Outcome::Refused),
+                Ok(None) => self.decide_refusal(&command, index).map(Outcome::Refused),
             };
         if let Some(outcome) = unrecorded_outcome {
             reply(outcome);
@@ -358,6 +362,7 @@ impl Admission {
         sections.insert("recovery", &self.recovery);
         sections.insert("recovering_members", &self.recovering_members);
         sections.insert("marked_ids", &self.marked_ids);
+        sections.insert("refused_groups", &self.refused_groups);
         sections.insert("reported_date", &self.reported_date);
         let exposures = self.exposures.iter().enumerate();
         let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
@@ -399,6 +404,7 @@ impl Admission {
             recovery: sections.take("recovery")?,
             recovering_members: sections.take("recovering_members")?,
             marked_ids: sections.take("marked_ids")?,
+            refused_groups: sections.take("refused_groups")?,
             reported_date: sections.take("reported_date")?,
         };
         sections.finish().map(|()| admission)

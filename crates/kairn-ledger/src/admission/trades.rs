@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use kairn_protocol::{
     AgreementMode, MemberId, Outcome, PERMANENT_DATE, Principal, RULES_4, RULES_5, Receipt,
     Refusal, TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRejection,
@@ -13,6 +14,7 @@ use super::{
     entry_index::EntryIndex,
     exposure::Exposure,
     marked_ids::MarkedIds,
+    refused_groups::OrderedGroup,
     row_rules::{RowRules, RowVerdict},
 };
 use crate::{
@@ -58,8 +60,8 @@ impl StoredAcks {
 
 impl Admission {
     /// Returns why a new, authentic command cannot be taken now.
-    pub(super) fn find_refusal(
-        &self,
+    pub(super) fn decide_refusal(
+        &mut self,
         command: &PreparedCommand,
         index: &EntryIndex,
     ) -> Option<Refusal> {
@@ -92,7 +94,9 @@ impl Admission {
 
         let trade_date = group.trade_date;
         let ledger_date = self.get_date();
-        if self.pipeline.collecting_trade_count >= parameters.max_batch_trades && has_new_trade() {
+        let refusal = if self.pipeline.collecting_trade_count >= parameters.max_batch_trades
+            && has_new_trade()
+        {
             Some(Refusal::BatchFull)
         } else if (counted >= quota && has_new_trade())
             || (active_rules >= RULES_4
@@ -103,10 +107,23 @@ impl Admission {
         } else if trade_date > compute_latest_date(ledger_date)
             && trade_date <= compute_latest_date(self.get_scheduled_date())
         {
-            Some(Refusal::LedgerDateBehind { trade_date, ledger_date })
+            return Some(Refusal::LedgerDateBehind { trade_date, ledger_date });
         } else {
             None
+        };
+        if active_rules < RULES_5
+            || (refusal.is_none() && !self.refused_groups.has_member(submitter))
+        {
+            return refusal;
         }
+
+        let counterparties = rows().map(|row| row.terms.counterparty).sorted_unstable().dedup();
+        let counterparties = if has_new_trade() { counterparties.collect() } else { Vec::new() };
+        let group = OrderedGroup { submitter, sequence: command.signed.sequence, counterparties };
+        let Some(refusal) = refusal else { return self.refused_groups.check_order(&group) };
+        let is_pair_limited = refusal == Refusal::PendingQuota && counted < quota;
+        self.refused_groups.record_refusal(&group, refusal, is_pair_limited);
+        Some(refusal)
     }
 
     /// Returns the current date by the schedule, which follows the leader's clock at once, while the

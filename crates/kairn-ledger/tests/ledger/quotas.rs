@@ -89,3 +89,66 @@ fn neither_party_can_submit_a_withdrawn_trade_again() {
         assert!(matches!(ack, TradeAck::Accepted(_)), "{member}: {ack:?}");
     }
 }
+
+/// Returns a purchase of `ALICE` from each of `sellers`, `offset` sequences after her next one.
+fn sign_purchases(network: &Network, offset: u64, sellers: &[MemberId]) -> SignedCommand {
+    let sequence = network.get_next_sequence(ALICE) + offset;
+    let rows =
+        sellers.iter().map(|it| (format!("{sequence}-{it}"), build_purchase(*it, BOND, 1, 1)));
+    network.sign_at(Principal::Member(ALICE), sequence, &build_group(TODAY, &Vec::from_iter(rows)))
+}
+
+fn lift_quotas(network: &mut Network) {
+    network.change_parameters(|it| (it.max_pending_trades, it.max_batch_trades) = (1000, 1000));
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+}
+
+fn assert_accepted(outcome: Outcome) {
+    assert!(list_acks(outcome).iter().all(|ack| matches!(ack, TradeAck::Accepted(_))));
+}
+
+#[test]
+fn group_that_would_overtake_a_refused_one_is_refused_a_few_times() {
+    for returns_first_group in [false, true] {
+        for (mut network, refusal) in create_full_networks() {
+            let [first, second, third] = [(0, &[BOB, CAROL][..]), (1, &[CAROL]), (2, &[BOB])]
+                .map(|(offset, sellers)| sign_purchases(&network, offset, sellers));
+            assert_eq!(network.submit(&first), Outcome::Refused(refusal));
+            lift_quotas(&mut network);
+            for _ in 0..if returns_first_group { 2 } else { 4 } {
+                assert_eq!(network.submit(&second), Outcome::Refused(refusal));
+            }
+            if returns_first_group {
+                assert_accepted(network.submit(&first));
+            }
+            assert_accepted(network.submit(&second));
+            assert_accepted(network.submit(&third));
+        }
+    }
+}
+
+#[test]
+fn quota_of_one_counterparty_orders_only_the_groups_with_it() {
+    let [(mut network, _), ..] = create_full_networks();
+    let [first, other, second] = [(0, BOB), (1, CAROL), (2, BOB)]
+        .map(|(offset, it)| sign_purchases(&network, offset, &[it]));
+    assert_eq!(network.submit(&first), PENDING_QUOTA);
+    assert_accepted(network.submit(&other));
+    lift_quotas(&mut network);
+    assert_eq!(network.submit(&second), PENDING_QUOTA);
+    assert_accepted(network.submit(&first));
+    assert_accepted(network.submit(&second));
+}
+
+#[test]
+fn fence_ends_the_wait_for_a_refused_group() {
+    for (mut network, refusal) in create_full_networks() {
+        assert_eq!(network.submit(&sign_purchases(&network, 0, &[BOB])), Outcome::Refused(refusal));
+        lift_quotas(&mut network);
+        assert_eq!(
+            network.send_at(ALICE, network.get_next_sequence(ALICE) + 1, &Command::Fence),
+            DONE
+        );
+        assert_accepted(network.submit(&sign_purchases(&network, 0, &[BOB])));
+    }
+}

@@ -241,3 +241,11 @@ pub async fn wait_for_open_call(node: &MemberNode) {
     })
     .await
 }
+
+pub async fn start_with_one_trade_per_batch() -> (Fixture, MemberNode) {
+    let parameters = Parameters { max_batch_trades: 1, ..create_parameters() };
+    let mut fixture = Fixture::start(1, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    (fixture, buyer)
+}

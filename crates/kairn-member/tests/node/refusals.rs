@@ -326,3 +326,26 @@ async fn conflicting_row_behind_a_full_batch_holds_its_trade_under_rules_4() {
     assert_eq!(acks[1], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
     assert_buyer_books(&buyer, 10, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_are_in_flight_at_the_close_of_a_full_batch_keep_their_order() {
+    // With one of these, the first group arrives before the close, and the second after it.
+    for close_delay_ms in (0..400).step_by(50) {
+        let (mut fixture, buyer) = start_with_one_trade_per_batch().await;
+        let operator = fixture.connect("operator");
+        submit_trades(&buyer, 0..1).await;
+        let first_close_ms = (fixture.cluster.wall_clock)() + close_delay_ms;
+        operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+        fixture.set_link_delays(BUYER, Some(Duration::from_millis(80)));
+        let first = buyer.submit_trades(create_trades(BUYER, 1..2)).await.unwrap();
+        sleep(Duration::from_millis(120)).await;
+        let second_acks = submit_trades(&buyer, 2..3).await;
+        let first_acks = await_bounded(first.wait_for_acks()).await.unwrap();
+        let ([TradeAck::Accepted(first)], [TradeAck::Accepted(second)]) =
+            (&first_acks[..], &second_acks[..])
+        else {
+            panic!()
+        };
+        assert!(first < second, "the later trade has the lower number");
+    }
+}
