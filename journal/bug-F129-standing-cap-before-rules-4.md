@@ -8,7 +8,11 @@ The model that fixed [F26](bug-F26-own-record-not-enforced.md) noted it, and a t
 
 **Cause.** Before rules 4 the node holds such a trade when the funding call arrives. If standing caps cover every debit, funding closes before that. The node refuses only new caps.
 
-**Proposed fix.** The node revokes the member's standing caps under this policy. That overrides a confirmed command of the back office, and still leaves a trade whose debits net to nothing.
-Only matching, which needs rules 4, closes the race. It was not built.
+**Partial fix.** Before rules 4, a node with this policy revokes the member's standing caps once after each start, as the documents already told the member to do. Any debit then waits for the node's holds, also while the node is down.
+The simulation's checker accepts such a revocation.
 
-**Test.** `standing_cap_settles_no_trade_without_an_own_record_before_rules_4` is expected to fail.
+**Why it is open.** Trades whose debits net to nothing need no cap, so funding still closes before the hold. A leader that always waited for the answers would slow every member with standing caps, and would not help a node that is down. Only matching, which needs rules 4, closes the race.
+
+**Cost.** A payment above `batch_cash_limit` that such a cap covered now rolls.
+
+**Test.** `standing_cap_settles_no_trade_without_an_own_record_before_rules_4`. `trades_without_an_own_record_or_a_net_debit_do_not_settle_before_rules_4` is expected to fail.

@@ -23,6 +23,20 @@ pub(crate) async fn hold_trades(
     send_commands(context, trades.into_iter().map(|trade| Command::Hold { trade }).collect()).await
 }
 
+/// Returns whether every revocation applied. Funding would otherwise close under those caps before a hold.
+pub(crate) async fn revoke_standing_caps(context: &Context) -> Result<bool, MemberError> {
+    let mut holdings = context.read_books(Books::compute_holdings).await;
+    holdings.retain(|holding| holding.standing_cap > 0);
+    if !holdings.is_empty() {
+        tracing::warn!(
+            cap_count = holdings.len(),
+            "revoking the standing caps: before rules 4 they bypass funding.requires_own_record"
+        );
+    }
+    let revocations = holdings.iter().map(|holding| Command::Revoke { asset: holding.asset });
+    send_commands(context, revocations.collect()).await
+}
+
 async fn send_commands(context: &Context, commands: Vec<Command>) -> Result<bool, MemberError> {
     let results = futures::stream::iter(commands)
         .map(|command| context.send_policy_command(command, Some(POLICY_HOLD_KEY)));

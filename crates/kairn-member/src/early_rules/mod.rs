@@ -8,7 +8,7 @@ mod requests;
 
 use std::{ops::Range, time::Duration};
 
-pub(crate) use holds::{hold_trades, release_matched_holds};
+pub(crate) use holds::{hold_trades, release_matched_holds, revoke_standing_caps};
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{Event, LogIndex, MemberId, Principal, RecordedCommand, decode_events};
 pub(crate) use requests::{execute_request, find_result};

@@ -278,6 +278,7 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+                Command::Revoke { .. } if self.holds_trades && !has_key => {}
                 // It is no answer to its key, so the member repeats it.
                 Command::Withdraw(_)
                     if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {
