@@ -19,7 +19,7 @@ use kairn_protocol::{
     TradeKey,
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::MemberError;
 
@@ -97,8 +97,8 @@ enum Subject {
     BatchCap(BatchId),
     Agreement(MemberId),
     StandingCap(AssetId),
-    /// The selection of all pending trades with a member, for one kind of instruction.
-    Selection(MemberId, u8),
+    /// The selection of all trades with a member, and whether it is for a cancellation.
+    Selection(MemberId, bool),
     /// The hold of the rejected rows with one counterparty, or with any.
     RejectedRows(Option<MemberId>),
 }
@@ -134,7 +134,7 @@ impl Change {
 
     /// A repeat supersedes the delayed request, which would select the trades that have arrived since.
     pub fn from_selection(member: MemberId, instruction: Instruction, position: Position) -> Self {
-        Self::new(Subject::Selection(member, instruction as u8), position.0)
+        Self::new(Subject::Selection(member, instruction == Instruction::Cancel), position.0)
     }
 
     /// Returns the changes of a command that names no trade.
@@ -231,6 +231,8 @@ pub(crate) struct RequestOrder {
     submission_barriers: Mutex<ChangeTable<TradeSubject>>,
     /// When each trade was last released.
     releases: Mutex<ChangeTable<TradeSubject>>,
+    /// When the last submission with each counterparty began.
+    submissions: Mutex<FxHashMap<MemberId, Position>>,
 }
 
 impl RequestOrder {
@@ -379,6 +381,29 @@ impl RequestOrder {
     /// Returns false only if this process has begun no release of `trade`.
     pub fn may_have_released(&self, trade: TradeSubject) -> bool {
         self.releases.lock().has_later_change(&trade, 0, Position(0))
+    }
+
+    pub fn record_submission(&self, counterparties: FxHashSet<MemberId>, position: Position) {
+        let mut submissions = self.submissions.lock();
+        for counterparty in counterparties {
+            let latest = submissions.entry(counterparty).or_default();
+            *latest = position.max(*latest);
+        }
+    }
+
+    /// Fails if a submission with `counterparty` has begun since the token of `start`.
+    pub fn check_no_later_submission(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+        counterparty: MemberId,
+    ) -> Result<(), MemberError> {
+        match self.get_token_position(start, epoch)? {
+            Some(position) if self.submissions.lock().get(&counterparty) > Some(&position) => {
+                Err(MemberError::RequestSuperseded)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn check_submission(

@@ -266,7 +266,7 @@ class InstructionReport:
     # The applied cancellations to which both parties have now agreed.
     cancelled_count: int
     failed_count: int
-    # Empty for a counterparty's trades, which fail only if they are already settling.
+    # Empty for a counterparty's trades, which fail only if they are settling or still queued.
     failures: list[InstructionFailure]
     # The applied cancellations that withdrew a trade which was queued during a pause.
     withdrawn_count: int = 0

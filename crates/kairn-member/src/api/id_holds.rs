@@ -28,12 +28,12 @@ pub(super) const ID_SKIPPED: &str = "the trade is not accepted yet, and a later 
     one, its trade_date is outside the retention window, or the member has too many marked ids";
 const MAX_CONCURRENT_QUERIES: usize = 8;
 
-async fn has_rules_5(node: &MemberNode) -> Result<bool, ApiError> {
+pub(super) async fn has_rules_5(node: &MemberNode) -> Result<bool, ApiError> {
     Ok(node.context().role.get_state().has_rules_4()
         && node.client().get_network().await?.rules_version >= RULES_5)
 }
 
-async fn list_queued_ids(
+pub(super) async fn list_queued_ids(
     node: &MemberNode,
     is_selected: impl Fn(&NewTrade) -> bool + Send + 'static,
 ) -> Vec<DatedId> {
@@ -68,9 +68,6 @@ pub(super) async fn instruct_rejected_rows(
     (instruction, start): (Instruction, RequestStart),
     counterparty: MemberId,
 ) -> Result<Vec<DatedId>, ApiError> {
-    if !has_rules_5(node).await? {
-        return Ok(Vec::new());
-    }
     let ids = list_queued_ids(node, move |trade| trade.terms.counterparty == counterparty).await;
     let (context, is_held) = (node.context(), instruction == Instruction::Hold);
     if context.history_epoch == HistoryEpochId(0) {

@@ -59,6 +59,10 @@ impl QueuedTrades {
         wait_for_accepted_trades(node).await.map(|()| Self(rows))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn list_ids(&self) -> Vec<DatedId> {
         self.0.iter().map(|(trade, _)| (trade.trade_date, trade.trade_id)).collect()
     }

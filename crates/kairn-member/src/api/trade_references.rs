@@ -14,7 +14,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     ApiState,
     error::ApiError,
-    id_holds::{ID_SKIPPED, find_listed_ids, instruct_rejected_rows, instruct_selected_ids},
+    id_holds::{
+        ID_SKIPPED, find_listed_ids, has_rules_5, instruct_rejected_rows, instruct_selected_ids,
+        list_queued_ids,
+    },
     queued_trades::{
         DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, collect_queued_subjects,
         find_numbers, wait_for_accepted_trades,
@@ -28,6 +31,7 @@ use crate::{
 };
 
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
+const STILL_QUEUED: &str = "the trade is still queued";
 const MAX_CONCURRENT_SEARCHES: usize = 2;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
@@ -41,6 +45,8 @@ enum UnacceptedTrades {
     Rows(QueuedTrades),
     /// For a hold or a release.
     Ids(Vec<DatedId>),
+    /// Queued trades that the instruction selects, and cannot apply to.
+    Failing(Vec<DatedId>),
 }
 
 impl UnacceptedTrades {
@@ -57,7 +63,7 @@ impl UnacceptedTrades {
     fn list_ids(&self) -> Vec<DatedId> {
         match self {
             Self::Rows(rows) => rows.list_ids(),
-            Self::Ids(ids) => ids.clone(),
+            Self::Ids(ids) | Self::Failing(ids) => ids.clone(),
         }
     }
 
@@ -70,6 +76,12 @@ impl UnacceptedTrades {
         match self {
             Self::Rows(rows) => rows.withdraw_selected(node, start, selection).await,
             Self::Ids(ids) => instruct_selected_ids(node, request, ids, selection).await,
+            Self::Failing(_) => {
+                let queued =
+                    selection.iter_mut().filter(|it| matches!(it, Ok(SelectedTrade::Queued(_))));
+                queued.for_each(|selected| *selected = Err(STILL_QUEUED));
+                Ok(())
+            }
         }
     }
 }
@@ -175,11 +187,20 @@ pub(super) async fn select_counterparty_trades(
     request @ (instruction, start): (Instruction, RequestStart),
     counterparty: MemberId,
 ) -> Result<Selection, ApiError> {
-    let unaccepted = if instruction == Instruction::Cancel {
-        let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
-        UnacceptedTrades::Rows(QueuedTrades::find_rows(node, start, is_selected).await?)
-    } else {
+    let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
+    let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
         UnacceptedTrades::Ids(instruct_rejected_rows(node, request, counterparty).await?)
+    } else if instruction == Instruction::Release {
+        UnacceptedTrades::Ids(Vec::new())
+    } else if instruction == Instruction::Cancel
+        && let rows = QueuedTrades::find_rows(node, start, is_selected).await?
+        && !rows.is_empty()
+    {
+        UnacceptedTrades::Rows(rows)
+    } else {
+        let ids = list_queued_ids(node, is_selected).await;
+        wait_for_accepted_trades(node).await?;
+        UnacceptedTrades::Failing(ids)
     };
     let ids = unaccepted.list_ids().into_iter();
     let mut subjects = FxHashSet::from_iter(ids.map(|(date, id)| TradeSubject::new(date, &id)));
@@ -195,6 +216,10 @@ pub(super) async fn select_counterparty_trades(
         pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
     };
     let mut selection = node.read_books(select).await;
+    if instruction == Instruction::Cancel {
+        // The selection may include that submission's trades, and a cancellation is final.
+        node.context().order.check_no_later_submission(&start, node.node_epoch(), counterparty)?;
+    }
     unaccepted.instruct_selected(node, request, &mut selection).await?;
     Ok(selection)
 }

@@ -466,7 +466,7 @@ pub struct InstructionReport {
     /// The applied cancellations that withdrew a queued trade. Such a cancellation is complete.
     #[serde(default)]
     pub withdrawn_count: u64,
-    /// With `counterparty`, these trades are settling or have just settled.
+    /// With `counterparty`, these trades are settling, have just settled, or are still queued.
     pub failed_count: u64,
     /// The failed items of `trades`, in their order.
     pub failures: Vec<InstructionFailure>,

@@ -185,12 +185,15 @@ impl Outbox {
                 (trades, holds_conflicts, is_full.then(|| Chunk::new(trades, holds_conflicts)))
             })
         });
+        let counterparties = trades.iter().map(|trade| trade.terms.counterparty).collect();
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
             state.check_active()?;
-            if let Some(position) = state.order.get_token_position(&start, state.role.epoch)? {
+            let token_position = state.order.get_token_position(&start, state.role.epoch)?;
+            if let Some(position) = token_position {
                 state.order.check_submission(ids.iter().map(|id| id.subject), position)?;
             }
+            state.order.record_submission(counterparties, token_position.unwrap_or(start.arrival));
             if state.is_role_outdated() {
                 state.answers.track_trades(trades);
             }

@@ -76,3 +76,25 @@ async fn queued_repeat_of_a_settled_trade_cannot_be_held() {
     let request = json!({ "instruction": "hold", "trades": [{ "trade_id": "SETTLED" }] });
     assert_eq!(confirm_request(&buyer, "instructions", request).await["failed_count"], 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counterparty_instruction_fails_for_a_queued_trade_before_rules_5() {
+    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    for (instruction, failed_count) in [("hold", 1), ("release", 0), ("cancel", 1)] {
+        let request = json!({ "instruction": instruction, "counterparty": get_bic(SELLER) });
+        let report = confirm_request(&buyer, "instructions", request).await;
+        assert_eq!([&report["applied_count"], &report["failed_count"]], [1, failed_count]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_release_for_a_counterparty_supersedes_a_delayed_hold() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let [hold, release] =
+        ["hold", "release"].map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
+    let delayed = begin_request(&buyer, "instructions", hold).await;
+    confirm_request(&buyer, "instructions", release).await;
+    assert_refused(delayed, "superseded").await;
+}
