@@ -163,7 +163,7 @@ impl Context {
         self.wait_for_books().await.map(|()| guard)
     }
 
-    /// Waits until the books show every command, other than a trade group, that has an outcome now.
+    /// Waits until the books show every command that has an outcome now, other than a group that holds nothing.
     pub async fn wait_for_books(&self) -> Result<(), MemberError> {
         let passed = self.outbox.update(OutboxState::create_books_barrier);
         if tokio::time::timeout(STREAM_TIMEOUT, passed).await.is_err() {

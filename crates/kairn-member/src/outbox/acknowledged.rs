@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{BatchId, Outcome, Receipt};
+use kairn_protocol::{BatchId, Outcome, Receipt, TradeAck, TradeRejection};
 
 struct AcknowledgedGroup {
     batch_id: BatchId,
@@ -73,6 +73,13 @@ impl AcknowledgedGroups {
     pub fn list_record_indexes(&self) -> impl Iterator<Item = u64> {
         self.groups.values().filter_map(|group| group.record_index)
     }
+}
+
+pub(super) fn has_conflict_hold(outcome: &Outcome) -> bool {
+    let Outcome::Applied(Receipt::Trades(acks)) = outcome else { return false };
+    acks.exceptions
+        .iter()
+        .any(|it| it.1 == TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))
 }
 
 pub(super) fn get_accepted_batch(outcome: &Outcome) -> Option<BatchId> {

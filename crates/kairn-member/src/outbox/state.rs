@@ -15,7 +15,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     CommandRequest, RowId, Signer,
-    acknowledged::{AcknowledgedGroups, get_accepted_batch},
+    acknowledged::{AcknowledgedGroups, get_accepted_batch, has_conflict_hold},
     answers::AnswerTracker,
     command::{Attempt, CommandReply, Effect, OpenCommand, Precondition, Route},
     lanes::{Lane, PendingFence},
@@ -73,7 +73,7 @@ pub(crate) struct OutboxState {
     pub(super) open: OpenCommands,
     pub(super) acknowledged: AcknowledgedGroups,
     pub(super) answers: AnswerTracker,
-    /// The answered commands, other than trade groups, that the stream has not shown yet.
+    /// The answered commands, other than trade groups that hold nothing, that the stream has not shown yet.
     pub(super) unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     /// The output for the disk.
     pub(super) records: RecordBuffer,
@@ -157,8 +157,8 @@ impl OutboxState {
         sequence
     }
 
-    /// Returns a receiver that closes once the books hold every command, other than a trade group, that
-    /// has an outcome now.
+    /// Returns a receiver that closes once the books hold every command that has an outcome now, other
+    /// than a trade group that holds nothing.
     pub fn create_books_barrier(&mut self) -> oneshot::Receiver<()> {
         let (barrier, passed) = oneshot::channel();
         let barrier = Arc::new(barrier);
@@ -417,7 +417,8 @@ impl OutboxState {
         let batch_id = get_accepted_batch(outcome);
         if open.record_index.is_some() {
             self.records.append(Record::Completed { id: open.stored.id, batch_id, request: None });
-        } else if !is_in_stream {
+        }
+        if !is_in_stream && (open.record_index.is_none() || has_conflict_hold(outcome)) {
             self.unbooked.insert(sequence, Vec::new());
         }
         // The `Completed` record of a group with an accepted trade is evidence already.

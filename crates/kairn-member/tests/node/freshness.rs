@@ -33,6 +33,8 @@ async fn read_fails_until_the_books_show_a_confirmed_conflict_hold() {
     let (buyer, page_gate) = start_buyer(&fixture).await;
     let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
     seller.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    // No command of the node's start may be what the read waits for.
+    buyer.api.get_projection(None).await.unwrap();
 
     let stall = page_gate.write().await;
     let results = buyer.api.submit_trades(&[fixture.create_trade("T", 2)]).await.unwrap();
