@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from running_network import network  # noqa: F401
+from running_network import network, rules_4_network  # noqa: F401
 
 
 @pytest.fixture

@@ -147,3 +147,23 @@ def network(tmp_path):
         yield network
     finally:
         network.kill_nodes()
+
+
+@pytest.fixture
+def rules_4_network(tmp_path):
+    """Each replica reads its injected faults from `faults.toml`."""
+    network = Network(tmp_path, KAIRN)
+    options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
+    for path in tmp_path.rglob("network.toml"):
+        path.write_text(path.read_text().replace("rules_version = 5", "rules_version = 4"))
+    for replica in network.replicas:
+        with network.get_config_path(replica).open("a") as config:
+            config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')
+    network.provision_ledger()
+    try:
+        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
+        network.wait_for_replicas(3)
+        yield network
+    finally:
+        network.kill_nodes()

@@ -1,27 +1,6 @@
 """The replicas go back to the previous release after `activate-rules`, before those rules are active."""
 
-import pytest
 from local_network import check_equal
-from running_network import KAIRN, Network, choose_first_port
-
-
-@pytest.fixture
-def rules_4_network(tmp_path):
-    network = Network(tmp_path, KAIRN)
-    options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={choose_first_port()}")
-    for path in tmp_path.rglob("network.toml"):
-        path.write_text(path.read_text().replace("rules_version = 5", "rules_version = 4"))
-    for replica in network.replicas:
-        with network.get_config_path(replica).open("a") as config:
-            config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')
-    network.provision_ledger()
-    try:
-        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
-        network.wait_for_replicas(3)
-        yield network
-    finally:
-        network.kill_nodes()
 
 
 def wait_for_owner_version(network, version):
@@ -58,7 +37,7 @@ def test_replicas_can_go_back_only_after_a_pending_activation_is_cancelled(rules
     network.get_config_path("replicas/2").with_name("faults.toml").write_text("rules_version = 4")
     wait_for_status_text(network, "each replica that lacks them stops: 2.")
 
-    network.run_command(*activation, 4)
+    assert network.run_command(*activation, 4)["is_active"]
     wait_for_owner_version(network, 1)
     network.wait_for_batches(2)
     assert "9000" not in "".join(it["message"] for it in network.run_command("status")["problems"])

@@ -238,8 +238,8 @@ pub async fn activate_rules(
         );
     }
     // A backup has the rules of the last frozen batch, and the operator takes one next.
-    let is_active =
-        !has_explicit_batch && wait_for_freeze(client, first_batch).await.unwrap_or(false);
+    let is_active = (!has_explicit_batch || first_batch < requested_batch)
+        && wait_for_freeze(client, first_batch).await.unwrap_or(false);
     let result = json!({ "version": version, "first_batch": first_batch, "is_active": is_active });
     output.print(&result, || {
         let text = format!("rules version {version} applies from batch {first_batch}");
