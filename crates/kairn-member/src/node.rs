@@ -70,6 +70,8 @@ struct Node {
     promotions: mpsc::Sender<PromotionRequest>,
     requires_own_record: bool,
     holds_conflicts: bool,
+    /// See [`MemberNode::scan_books`].
+    scan_lock: Arc<tokio::sync::Mutex<()>>,
     stop_request: CancellationToken,
     /// Set once all tasks have ended.
     failure: watch::Receiver<Option<MemberError>>,
@@ -223,6 +225,7 @@ impl MemberNode {
         Ok(Self(Arc::new(Node {
             context,
             promotions,
+            scan_lock: Arc::default(),
             requires_own_record,
             holds_conflicts: options.holds_conflicts,
             stop_request,
@@ -373,6 +376,21 @@ impl MemberNode {
         read: impl FnOnce(&Books) -> T + Send + 'static,
     ) -> T {
         self.0.context.read_books(read).await
+    }
+
+    /// Like [`Self::read_books`], for a `scan` whose time grows with the backlog. Scans run one at a
+    /// time, so the stream, and with it the answer to a funding call, waits for at most one.
+    pub async fn scan_books<T: Send + 'static>(
+        &self,
+        scan: impl FnOnce(&Books) -> T + Send + 'static,
+    ) -> T {
+        let guard = self.0.scan_lock.clone().lock_owned().await;
+        self.read_books(move |books| {
+            // A scan continues if its caller is dropped.
+            let _guard = guard;
+            scan(books)
+        })
+        .await
     }
 
     /// Returns whether the node runs, and its books have caught up.

@@ -157,3 +157,12 @@ async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_orde
     let buyer = fixture.start_node(BUYER).await;
     assert!(buyer.list_queued_trades().await.unwrap() == expected, "the restart moved a row");
 }
+
+#[tokio::test(start_paused = true)]
+async fn scans_of_the_books_run_one_at_a_time() {
+    let mut fixture = start_network().await;
+    let (buyer, start) = (start_buyer(&mut fixture, 100).await, Instant::now());
+    let scans = (0..8).map(|_| buyer.scan_books(move |_| start.elapsed()));
+    let times = futures::future::join_all(scans).await;
+    assert!(times.is_sorted_by(|a, b| *a + Duration::from_millis(100) <= *b), "{times:?}");
+}
