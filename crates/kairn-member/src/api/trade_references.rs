@@ -93,6 +93,7 @@ impl UnacceptedTrades {
 async fn resolve_references(
     state: &ApiState,
     node: &MemberNode,
+    start: RequestStart,
     keys: Vec<ParsedReference>,
     queued: Vec<DatedId>,
 ) -> Result<Selection, ApiError> {
@@ -103,8 +104,11 @@ async fn resolve_references(
         .filter_map(|(index, ((trade_id, _), result))| Some((index, trade_id, result.ok()?.1)))
         .collect();
     if !undated.is_empty() {
-        let dates = list_retained_dates(state, node).await?;
-        let search = find_reused_ids(node, undated, dates.into_iter().collect());
+        let dates = Vec::from_iter(list_retained_dates(state, node).await?);
+        // In this order, a row that is accepted meanwhile is found by one of the searches.
+        let queued_indexes = find_ids_reused_by_rows(node, start, undated.clone(), dates.clone());
+        queued_indexes.await?.into_iter().for_each(|index| results[index] = Err(AMBIGUOUS));
+        let search = find_reused_ids(node, undated, dates);
         let indexes = tokio::time::timeout(SEARCH_TIMEOUT, search).await.map_err(|_| {
             ApiError::unavailable(
                 "the search for the trades without a trade_date timed out, and no instruction was \
@@ -139,7 +143,7 @@ pub(super) async fn select_listed_trades(
         }
         (UnacceptedTrades::Ids(ids), keys)
     };
-    let mut selection = resolve_references(state, node, keys, unaccepted.list_ids()).await?;
+    let mut selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
     unaccepted.instruct_selected(node, request, &mut selection).await?;
     Ok(selection)
 }
@@ -164,7 +168,7 @@ pub(super) async fn instruct_unaccepted_trade(
     if ids.is_empty() {
         return Ok(false);
     }
-    let mut selection = resolve_references(state, node, vec![key], ids).await?;
+    let mut selection = resolve_references(state, node, start, vec![key], ids).await?;
     let subjects = collect_queued_subjects(&selection);
     unaccepted.instruct_selected(node, request, &mut selection).await?;
     match selection[0] {
@@ -262,6 +266,28 @@ fn find_pending(
 
 fn compute_ids_per_query(date_count: usize) -> usize {
     (MAX_TRADE_LOOKUPS / date_count).clamp(1, MAX_IDS_PER_QUERY)
+}
+
+/// Returns the index of each of `trades` whose id is queued on another of `dates`, or has been rejected,
+/// withdrawn or released on one since `start`.
+async fn find_ids_reused_by_rows(
+    node: &MemberNode,
+    start: RequestStart,
+    trades: Vec<(usize, TradeId, TradeDate)>,
+    dates: Vec<TradeDate>,
+) -> Result<Vec<usize>, ApiError> {
+    let context = node.context();
+    let (order, outbox) = (context.order.clone(), context.outbox.clone());
+    let position = order.get_position(&start, node.node_epoch())?;
+    let is_reused = move |(_, trade_id, trade_date): &(_, TradeId, TradeDate)| {
+        let key = trade_id.compute_key();
+        let other_dates = Vec::from_iter(dates.iter().copied().filter(|date| date != trade_date));
+        let subjects = other_dates.iter().map(|date| TradeSubject::from_key(*date, key));
+        !outbox.list_queued_dates(key, &other_dates).is_empty()
+            || order.check_submission(subjects, position).is_err()
+    };
+    let search = move || trades.into_iter().filter(is_reused).map(|(index, ..)| index).collect();
+    Ok(context.disk.environment.run_blocking(search).await)
 }
 
 /// Returns the index of each of `trades` whose id also exists on another of `dates`.

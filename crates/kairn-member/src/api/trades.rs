@@ -54,6 +54,9 @@ pub(super) async fn find_trade(
         Some(trade_date) => BTreeSet::from([trade_date]),
         None => list_retained_dates(state, node).await?,
     };
+    // In this order, a row that is accepted meanwhile is in one of the lists.
+    let dates = Vec::from_iter(dates);
+    let queued_dates = node.context().outbox.list_queued_dates(trade_id.compute_key(), &dates);
     let queries = stream::iter(dates).map(|trade_date| async move {
         let view = node.client().get_trade(trade_date, trade_id).await?;
         Ok::<_, ApiError>(view.map(|view| FoundTrade {
@@ -74,8 +77,9 @@ pub(super) async fn find_trade(
     // The sort is stable, so of two answers for one date the network's remains.
     found.sort_by_key(|trade| trade.trade_date);
     found.dedup_by_key(|trade| trade.trade_date);
-    if found.len() > 1 {
-        let dates: Vec<_> = found.iter().map(|trade| trade.trade_date.to_string()).collect();
+    let dates = BTreeSet::from_iter(found.iter().map(|trade| trade.trade_date).chain(queued_dates));
+    if dates.len() > 1 {
+        let dates: Vec<_> = dates.iter().map(TradeDate::to_string).collect();
         return Err(ApiError::invalid(format!(
             "trade_id {trade_id:?} exists on several dates ({}); pass trade_date",
             dates.join(", ")

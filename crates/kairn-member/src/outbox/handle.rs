@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use kairn_client::{Client, SubmitDelay};
-use kairn_protocol::{BatchId, Refusal, encode, limits::MAX_GROUP_TRADES};
+use kairn_protocol::{BatchId, Refusal, TradeDate, TradeKey, encode, limits::MAX_GROUP_TRADES};
 use kairn_storage::Log;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -233,6 +233,14 @@ impl Outbox {
                 id.holds_conflicts() && subjects.contains(&id.subject) && !matching.contains(id)
             });
             rows.map(|id| id.subject).collect()
+        })
+    }
+
+    /// Returns those of `dates` on which a row with `key` has no answer.
+    pub fn list_queued_dates(&self, key: TradeKey, dates: &[TradeDate]) -> Vec<TradeDate> {
+        self.read(|state| {
+            let is_queued = |date| state.unanswered.has_subject(TradeSubject::from_key(date, key));
+            dates.iter().copied().filter(|date| is_queued(*date)).collect()
         })
     }
 

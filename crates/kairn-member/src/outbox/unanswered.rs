@@ -122,6 +122,10 @@ impl UnansweredRows {
         self.rows.get(&id.subject).is_some_and(|row| row.0 == id.terms) || self.has_variant_row(id)
     }
 
+    pub fn has_subject(&self, subject: TradeSubject) -> bool {
+        self.rows.contains_key(&subject) || self.has_variant(subject)
+    }
+
     /// Returns true only if `id` is unanswered, and no other row has its subject.
     pub fn is_sole_row(&self, id: &RowId) -> bool {
         self.has_row(id) && !self.has_variant(id.subject)

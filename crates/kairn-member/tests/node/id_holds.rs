@@ -98,3 +98,37 @@ async fn later_release_for_a_counterparty_supersedes_a_delayed_hold() {
     confirm_request(&buyer, "instructions", release).await;
     assert_refused(delayed, "superseded").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn instruction_without_a_date_fails_if_the_id_is_queued_on_another() {
+    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    queue_trade_of_yesterday(&fixture, &buyer, "ACCEPTED").await;
+    for action in ["hold", "release", "cancel"] {
+        let request = begin_request(&buyer, "commands", build_request(action, "ACCEPTED")).await;
+        assert_eq!(send_request(request).await.0, StatusCode::BAD_REQUEST, "{action}");
+        let request = json!({ "instruction": action, "trades": [{ "trade_id": "ACCEPTED" }] });
+        assert_eq!(confirm_request(&buyer, "instructions", request).await["failed_count"], 1);
+    }
+    assert_eq!(get_error_code(buyer.api.get_trade("ACCEPTED", None).await), "invalid_request");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_cancellation_without_a_date_withdraws_no_trade_of_another_date() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    let request = json!({ "instruction": "cancel", "trades": [{ "trade_id": "T" }] });
+    let delayed = begin_request(&buyer, "instructions", request.clone()).await;
+    assert_eq!(confirm_request(&buyer, "instructions", request).await["withdrawn_count"], 1);
+    queue_trade_of_yesterday(&fixture, &buyer, "T").await;
+    let (_, report) = send_request(delayed).await;
+    assert_eq!([&report["withdrawn_count"], &report["failed_count"]], [0, 1], "{report}");
+}
+
+async fn queue_trade_of_yesterday(fixture: &ProcessFixture, buyer: &MemberProcess, trade_id: &str) {
+    let mut trade = fixture.create_trade(trade_id, 1);
+    trade.trade_date = kairn_protocol::TradeDate(fixture.date.0 - 1).to_string();
+    let response =
+        confirm_request(buyer, "trades?timeout_ms=100", json!({ "trades": [trade] })).await;
+    assert_eq!(response["results"][0]["status"], "queued");
+}
