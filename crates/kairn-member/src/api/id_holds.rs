@@ -112,7 +112,7 @@ pub(super) async fn instruct_selected_ids(
     if !accepted.is_empty() {
         wait_for_accepted_trades(node).await.map_err(create_unanswered_error)?;
         let subjects = accepted.clone();
-        pending = node.read_books(move |books| find_numbers(books, &subjects)).await;
+        pending = node.scan_books(move |books| find_numbers(books, &subjects)).await;
     }
     for selected in selection {
         if let Ok(SelectedTrade::Queued(subject)) = *selected {

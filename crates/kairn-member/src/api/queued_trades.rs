@@ -91,7 +91,7 @@ impl QueuedTrades {
             ApiError::outcome_unknown("some queued trades have no answer; repeat the request")
         })?;
         let withdrawn = result.map_err(ApiError::outcome_unknown)?;
-        let pending = node.read_books(move |books| find_numbers(books, &subjects)).await;
+        let pending = node.scan_books(move |books| find_numbers(books, &subjects)).await;
         for selected in selection {
             if let Ok(SelectedTrade::Queued(subject)) = *selected {
                 match pending.get(&subject) {

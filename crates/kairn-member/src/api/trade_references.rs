@@ -98,7 +98,7 @@ async fn resolve_references(
     queued: Vec<DatedId>,
 ) -> Result<Selection, ApiError> {
     let (mut results, keys) =
-        node.read_books(move |books| (find_pending(books, &queued, &keys), keys)).await;
+        node.scan_books(move |books| (find_pending(books, &queued, &keys), keys)).await;
     let undated: Vec<_> = (keys.into_iter().zip(&results).enumerate())
         .filter(|(_, ((_, trade_date), _))| trade_date.is_none())
         .filter_map(|(index, ((trade_id, _), result))| Some((index, trade_id, result.ok()?.1)))
@@ -132,7 +132,7 @@ pub(super) async fn select_listed_trades(
         (UnacceptedTrades::find_rows(node, start, &keys).await?, keys)
     } else {
         let (results, keys) =
-            node.read_books(move |books| (find_pending(books, &[], &keys), keys)).await;
+            node.scan_books(move |books| (find_pending(books, &[], &keys), keys)).await;
         let has_unknown_trade = results.iter().any(Result::is_err);
         let open = keys.iter().zip(results).filter(|(key, it)| key.1.is_none() || it.is_err());
         let trade_ids = open.map(|(key, _)| key.0).collect();
@@ -219,7 +219,7 @@ pub(super) async fn select_counterparty_trades(
             .map(|it| SelectedTrade::Pending(it.number));
         pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
     };
-    let mut selection = node.read_books(select).await;
+    let mut selection = node.scan_books(select).await;
     if instruction == Instruction::Cancel {
         // The selection may include that submission's trades, and a cancellation is final.
         node.context().order.check_no_later_submission(&start, node.node_epoch(), counterparty)?;
