@@ -1,9 +1,9 @@
 """An archive that hangs during a move, and is mounted again."""
 
 import json
-import subprocess
 
 from local_network import check_equal
+from running_network import compile_library
 
 # Blocks each open of a path that contains the text of the file $HANG_FILE, as a hard mount does.
 LIBRARY_SOURCE = r"""
@@ -32,8 +32,7 @@ def get_archive_error(network):
 def hang_during_move(network, monkeypatch, tmp_path):
     """Return a function that tells whether a chunk was archived after the repair."""
     library, hang_file = tmp_path / "hang.so", tmp_path / "hang"
-    command = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
-    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
+    compile_library(LIBRARY_SOURCE, library)
     path = network.get_config_path("replicas/1")
     path.write_text('archive_directory = "archive"\n' + path.read_text())
     network.set_option("replicas/1", "local_history_batches", "2")

@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import tomllib
 from datetime import UTC, datetime
 from pathlib import Path
@@ -167,3 +168,9 @@ def rules_4_network(tmp_path):
         yield network
     finally:
         network.kill_nodes()
+
+
+def compile_library(source, path):
+    """Compile the C `source` for LD_PRELOAD."""
+    command = ["cc", "-shared", "-fPIC", "-o", path, "-xc", "-"]
+    subprocess.run(command, input=source, text=True, check=True)

@@ -81,6 +81,9 @@ pub(crate) async fn monitor_health(
     mut owner_format: Format,
 ) -> Result<(), ReplicaError> {
     loop {
+        // During a pause, no later write would report the failure of a background write.
+        node.history.check_writes()?;
+        node.trade_index.read().check_writes()?;
         owner_format = update_owner_format(&node, owner_format).await?;
         let space = node
             .run_blocking(|node| {

@@ -1,6 +1,7 @@
 //! A replica as an operating-system process: threads, signals and restarts.
 
 use std::{
+    mem::ManuallyDrop,
     num::NonZero,
     os::unix::process::CommandExt,
     sync::Arc,
@@ -10,6 +11,7 @@ use std::{
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
 use kairn_platform::{Environment, LowPriority, watch_shutdown_signals};
+use tokio::time::timeout;
 
 use crate::{ReplicaConfig, ReplicaSetup, monitoring::Console, startup::run_replica_with_console};
 
@@ -55,8 +57,8 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let runtime = build_runtime("replica", MAX_BLOCKING_THREADS)?;
     let client_runtime = build_runtime("clients", MAX_CLIENT_BLOCKING_THREADS)?;
 
+    let shutdown = runtime.block_on(async { watch_shutdown_signals() })?;
     let result = runtime.block_on(async {
-        let shutdown = watch_shutdown_signals()?;
         let listener = Listener::bind(&config.listen_address)
             .await
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
@@ -71,10 +73,11 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
             client_runtime: Some(client_runtime.handle().clone()),
             core_count,
         };
-        anyhow::Ok(run_replica_with_console(setup, shutdown, console).await)
+        anyhow::Ok(run_replica_with_console(setup, shutdown.clone(), console).await)
     });
     // Worker threads may still use the runtime, which the end of the process frees.
-    std::mem::forget((runtime, client_runtime));
+    let (runtime, _client_runtime) =
+        (ManuallyDrop::new(runtime), ManuallyDrop::new(client_runtime));
 
     let Err(error) = result? else { return Ok(()) };
     let repair_count = if start.elapsed() < STABLE_RUN_TIME { repair_count } else { 0 };
@@ -82,7 +85,10 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         return Err(error.into());
     }
     tracing::error!(%error, repair_count, "restarting to rebuild this replica's state");
-    std::thread::sleep(Duration::from_millis(250 << repair_count));
+    let delay = Duration::from_millis(250 << repair_count);
+    if runtime.block_on(async { timeout(delay, shutdown.cancelled()).await }).is_ok() {
+        return Ok(());
+    }
     let mut command = std::process::Command::new(executable?);
     command
         .args(std::env::args_os().skip(1))

@@ -14,6 +14,11 @@ use crate::Result;
 pub struct HistoryHandle(pub(super) Arc<Shared>);
 
 impl HistoryHandle {
+    /// Fails if a write has failed, also in the background. It does not block.
+    pub fn check_writes(&self) -> Result<()> {
+        self.0.failure.check()
+    }
+
     /// Returns the last appended log index. It does not block.
     pub fn get_through_index(&self) -> LogIndex {
         self.0.tail.read().active.through_index

@@ -325,6 +325,11 @@ fn open_dates(
 pub struct TradeIndexReader(Arc<Shared>);
 
 impl TradeIndexReader {
+    /// Fails if a write has failed, also in the background. It does not block.
+    pub fn check_writes(&self) -> Result<()> {
+        self.0.failure.check()
+    }
+
     /// Gives each date that starts from now on the smaller runs that release 0.4.0 cannot read.
     pub fn enable_format_2(&self) {
         self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
