@@ -11,7 +11,7 @@ use super::{
     dates::parse_earliest_date,
     instruction_flags::{InstructionFlag, parse_instruction_flag},
     price::Price,
-    totals::Measure,
+    totals::{Cell, Measure},
 };
 
 /// What a command would do with one row. A column is not checked against a term that is `None`.
@@ -215,6 +215,10 @@ fn is_against_payment(keyword: &str) -> bool {
         | "deliveryversuspayment" | "deliveryvspayment" | "receiveversuspayment" | "cash" | "t0")
 }
 
+pub(super) fn is_placeholder(value: &str) -> bool {
+    matches!(value, "" | "-") || matches!(&*normalize_name(value), "na" | "null" | "none")
+}
+
 pub(super) fn parse_flag(keyword: &str) -> Option<bool> {
     match keyword {
         "y" | "yes" | "t" | "true" | "1" => Some(true),
@@ -301,19 +305,16 @@ impl ExtraColumns {
         })
     }
 
-    /// Returns the row's amounts and quantities that are not empty.
-    pub(super) fn iter_measures<'a>(
-        &'a self,
-        row: Row<'a>,
-    ) -> impl Iterator<Item = (Measure, String)> {
-        self.columns.iter().filter_map(move |(index, _, kind)| {
+    /// Returns the name and the text of each of the row's cells that has a value, and what it measures.
+    pub(super) fn iter_cells<'a>(&'a self, row: Row<'a>) -> impl Iterator<Item = Cell<'a>> {
+        self.columns.iter().filter_map(move |(index, name, kind)| {
             let measure = match kind {
-                ColumnKind::Amount => Measure::Amount,
-                ColumnKind::Quantity => Measure::Quantity,
-                _ => return None,
+                ColumnKind::Amount => Some(Measure::Amount),
+                ColumnKind::Quantity => Some(Measure::Quantity),
+                _ => None,
             };
-            Some((measure, row.get_extra_text(*index).trim().to_owned()))
-                .filter(|it| !it.1.is_empty())
+            let text = row.get_extra_text(*index).trim().to_owned();
+            (!is_placeholder(&text)).then_some(Cell { name, measure, text })
         })
     }
 
@@ -368,9 +369,7 @@ impl ExtraColumns {
     fn find_contradiction(&self, kind: ColumnKind, value: &str, terms: &Terms) -> Option<String> {
         let Self { currency, today, .. } = self;
         let keyword = &*normalize_name(value);
-        let is_placeholder = matches!(keyword, "na" | "null" | "none")
-            || (value == "-" && kind != ColumnKind::Direction);
-        if value.is_empty() || is_placeholder {
+        if is_placeholder(value) && (value, kind) != ("-", ColumnKind::Direction) {
             return None;
         }
         let describe_unless = |agrees: bool, effect: &str| (!agrees).then(|| effect.to_owned());

@@ -3,7 +3,7 @@
 use kairn_member::api::types::InstructionKind;
 use kairn_table::normalize_name;
 
-use super::columns::{parse_flag, split_words};
+use super::columns::{is_placeholder, parse_flag, split_words};
 
 /// What a cell says about the instruction of the command.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,12 +57,19 @@ pub(super) fn parse_instruction_flag(
     // `approved_by_manager`, but not `approval_required` or `needs_approval`.
     let is_approval_flag = has_approval_word && count_words(&is_requirement_word) == 0;
     // A true flag under `not_approved` or `approval_pending` means that there is no approval.
-    let is_inverted = is_negated != (count_words(&is_missing_approval_word) > 0);
+    let is_missing = count_words(&is_missing_approval_word) > 0
+        || words.first().is_some_and(|word| word == "without")
+        || (0..words.len()).any(|index| is_undecided(&words[index..].concat()));
+    let is_inverted = is_negated != is_missing;
     // A missing approval is a usual reason for a hold.
     let needs_approval = has_own_word || !matches!(instruction, InstructionKind::Hold);
     if needs_approval && (is_decision_name || has_approval_word) {
         let has_flag = is_decision_name || is_approval_flag;
-        if is_denial(&keyword) || is_undecided(&keyword) || has_flag && flag == Some(is_inverted) {
+        let is_withheld = match flag {
+            Some(flag) => has_flag && flag == is_inverted,
+            None => is_missing_approval(value, is_decision_name && has_approval_word),
+        };
+        if is_withheld {
             return Some(InstructionFlag::Declined);
         }
         if has_flag && is_inverted && flag.is_some() {
@@ -150,9 +157,20 @@ fn is_approval_word(word: &str) -> bool {
 }
 
 fn is_missing_approval_word(word: &str) -> bool {
-    is_undecided(word)
-        || is_denial(word)
-        || matches!(word, "missing" | "outstanding" | "without" | "expired" | "revoked")
+    is_denial(word)
+        || matches!(word, "missing" | "outstanding" | "expired" | "revoked" | "withdrawn")
+}
+
+/// If `is_status`, the column states only the approval, so `value` must be one, a date or an id.
+fn is_missing_approval(value: &str, is_status: bool) -> bool {
+    let (keyword, words) = (normalize_name(value), split_words(value));
+    let is_known_word =
+        |word: &String| is_negation(word) || is_filler_word(word) || is_approval(word);
+    let is_granted = words.first().is_some_and(|word| is_approval(word));
+    let is_unrelated = is_placeholder(value) || value.contains(char::is_numeric);
+    is_missing_approval_word(&keyword)
+        || is_undecided(&keyword)
+        || !is_granted && !is_unrelated && (is_status || words.iter().all(is_known_word))
 }
 
 fn is_requirement_word(word: &str) -> bool {

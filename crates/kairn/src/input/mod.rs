@@ -127,9 +127,8 @@ impl InputFile {
         }
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
-            let iter_cells = || {
-                T::HAS_EXTRA_TOTALS.then(|| extra_columns.iter_measures(row)).into_iter().flatten()
-            };
+            let iter_cells =
+                || T::HAS_EXTRA_TOTALS.then(|| extra_columns.iter_cells(row)).into_iter().flatten();
             if let Some(totals) =
                 ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS, iter_cells())?
             {

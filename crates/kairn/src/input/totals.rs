@@ -40,10 +40,14 @@ impl Totals {
     }
 
     /// A term that `terms` lacks is taken from `cells`, because an instruction's trade may have settled.
-    pub(super) fn from_row(terms: &Terms, cells: impl Iterator<Item = (Measure, String)>) -> Self {
+    pub(super) fn from_row<'a>(terms: &Terms, cells: impl Iterator<Item = Cell<'a>>) -> Self {
         let (mut amount, mut quantity) = (terms.amount, terms.quantity);
-        for (measure, text) in cells {
-            let term = if measure == Measure::Amount { &mut amount } else { &mut quantity };
+        for Cell { measure, text, .. } in cells {
+            let term = match measure {
+                Some(Measure::Amount) => &mut amount,
+                Some(Measure::Quantity) => &mut quantity,
+                _ => continue,
+            };
             *term = term.or(parse_amount(&text).ok());
         }
         let [total_amount, total_quantity] = [amount, quantity].map(|it| it.unwrap_or(0).into());
@@ -65,7 +69,14 @@ impl fmt::Display for Totals {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// A value in an extra column.
+pub(super) struct Cell<'a> {
+    pub(super) name: &'a str,
+    pub(super) measure: Option<Measure>,
+    pub(super) text: String,
+}
+
+#[derive(Clone, Copy)]
 pub(super) enum Measure {
     RowCount,
     Amount,
@@ -157,10 +168,10 @@ impl ControlTotal {
     }
 
     /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums. `extra_cells` are further sums.
-    pub(super) fn from_total_row(
+    pub(super) fn from_total_row<'a>(
         row: Row,
         columns: &[&str],
-        extra_cells: impl Iterator<Item = (Measure, String)>,
+        extra_cells: impl Iterator<Item = Cell<'a>>,
     ) -> Result<Option<Vec<Self>>, InputError> {
         let (mut totals, mut has_label) = (Vec::new(), false);
         for (column, name) in columns.iter().enumerate() {
@@ -177,9 +188,24 @@ impl ControlTotal {
             };
             totals.push(Self { measure, expected: text.to_owned(), line: Some(row.get_line()) });
         }
-        let line = Some(row.get_line());
-        let extra_totals = extra_cells.map(|(measure, expected)| Self { measure, expected, line });
-        Ok(has_label.then(|| totals.into_iter().chain(extra_totals).collect()))
+        if !has_label {
+            return Ok(None);
+        }
+        let mut unchecked_cell = None;
+        for cell in extra_cells {
+            if let Some(measure) = cell.measure {
+                totals.push(Self { measure, expected: cell.text, line: Some(row.get_line()) });
+            } else if cell.text.contains(char::is_numeric) {
+                unchecked_cell.get_or_insert(cell);
+            }
+        }
+        match unchecked_cell.filter(|_| totals.is_empty()) {
+            Some(Cell { name, text, .. }) => Err(row.build_error(format!(
+                "{text:.80} may be a control total, but would not be checked; name its column amount \
+                 or quantity, or pass --ignore-column \"{name:.80}\""
+            ))),
+            None => Ok(Some(totals)),
+        }
     }
 
     pub(super) fn check_totals(&self, totals: &Totals) -> Result<(), String> {

@@ -120,6 +120,13 @@ fn a_row_that_defers_or_declines_its_instruction_refuses_the_file() {
         ("release", "release_approval_pending", "true"),
         ("release", "release_denied", "true"),
         ("release", "required_approval", "pending"),
+        ("release", "approval", "on its way"),
+        ("release", "manager_approval", "not yet approved"),
+        ("release", "manager_approval", "to be approved"),
+        ("release", "manager_approval", "expired"),
+        ("release", "approval_in_review", "true"),
+        ("release", "without_approval", "true"),
+        ("release", "approved_without_changes", "false"),
         ("cancel", "cancel_rejected", "true"),
         ("release", "action", "Keep on hold"),
         ("cancel", "cancel_on", "1.2.2099"),
@@ -168,6 +175,10 @@ fn a_descriptive_column_is_not_a_flag_of_the_instruction() {
         ("release", "no_approval_required", ["N", "Y"]),
         ("release", "release_approval_pending", ["N", "N"]),
         ("release", "release_denied", ["N", ""]),
+        ("release", "approval", ["Approved by Bob", "A-17"]),
+        ("release", "approval_comment", ["no objections", "n/a"]),
+        ("release", "approval_in_review", ["false", ""]),
+        ("release", "approved_without_changes", ["true", "Y"]),
         ("hold", "approval_pending", ["Y", "N"]),
         ("cancel", "keep", ["N", ""]),
         ("cancel", "is_cancel_requested_by_counterparty", ["false", "true"]),
@@ -185,10 +196,13 @@ fn a_control_total_covers_the_amounts_that_the_file_states() {
     let (rows, total) = ("trade_id,amount\nT1,10\nT2,10\n", 27);
     let command = prepare_command(&workspace, "hold", &format!("{rows}Total,{total}\n"));
     workspace.expect_error(&command, 1, &format!("but the control total is {total}"));
+    let text = "trade_id,Amount (EUR)\nT1,10\nTotal,20\n";
+    let command = prepare_command(&workspace, "hold", text);
+    workspace.expect_error(&command, 1, "line 3: 20 may be a control total");
     assert_no_trade_is_instructed(&workspace);
 
     // T3 is not pending, so only its own row fails.
-    let text = format!("Total: {total}\n{rows}T3,7\nTotal,{total}\n");
+    let text = format!("Total: {total}\n{rows}T3,7\nTotal,{total}\nTotal,-\n");
     let output = workspace.run_command(&(prepare_command(&workspace, "hold", &text) + " --json"));
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 1], "{report}");

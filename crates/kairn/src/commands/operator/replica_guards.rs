@@ -19,6 +19,8 @@ const IDLE_OUTAGE_CODES: [&str; 3] = ["paused", "not_scheduled", "schedule_ahead
 pub(super) struct ReplicaSet {
     pub replicas: Vec<ReplicaInfo>,
     pub status: NetworkStatus,
+    /// With the addresses at which the client calls them, which may be newer than the ledger's.
+    called_replicas: Vec<ReplicaInfo>,
     view: ReplicaSetView,
     /// No replica has answered `Query::ReplicaSet`.
     is_outdated: bool,
@@ -39,6 +41,7 @@ impl ReplicaSet {
         };
         Ok(Self {
             status: query_replicas(client, replicas.clone()).await,
+            called_replicas: client.list_replicas(),
             replicas,
             view,
             is_outdated,
@@ -91,7 +94,11 @@ impl MajorityGuard {
         // The others cannot reach a replica that still runs at its old address.
         let is_moving = |replica: &ReplicaEntry| {
             replica_count > 1
-                && added.is_some_and(|it| it.id == replica.id && it.address != replica.address)
+                && added.is_some_and(|it| {
+                    it.id == replica.id
+                        && it.address != replica.address
+                        && !set.called_replicas.contains(it)
+                })
         };
         let serving =
             replicas.iter().filter(|replica| replica.is_caught_up() && !is_moving(replica));
