@@ -6,7 +6,8 @@ from local_network import check_equal
 import kairn
 
 
-def test_funding_waits_for_a_member_whose_manual_answer_was_late(network):
+@pytest.mark.parametrize("has_late_answer", [True, False])
+def test_funding_waits_again_for_a_member_that_answers_manually(network, has_late_answer):
     trade = network.create_trade("T1")
     with network.connect_buyer() as member:
         member.set_funding_enabled(False)
@@ -20,8 +21,11 @@ def test_funding_waits_for_a_member_whose_manual_answer_was_late(network):
         network.run_command("operator", "parameters", "--funding-timeout-ms=60000")
         network.wait_for_batches(3)
         network.run_command("operator", "pause")
-        with pytest.raises(kairn.RejectedError, match="answer the next funding call"):
-            member.authorise_batch(1, trade.amount)
+        if has_late_answer:
+            with pytest.raises(kairn.RejectedError, match="answer the next funding call"):
+                member.authorise_batch(1, trade.amount)
+        else:
+            member.report_ready()
         network.run_command("operator", "resume")
 
         def answer_call():

@@ -1,8 +1,10 @@
 """Submissions of a trade that is still pending when the retention floor passes its date."""
 
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
+from local_network import check_equal
 from msgspec.structs import replace
 from running_network import LIBFAKETIME
 
@@ -56,6 +58,25 @@ def test_conflicting_submission_holds_a_pending_trade(network, monkeypatch, day_
         [result] = buyer.submit_trades([replace(trade, amount=1)])
     status = deposit_security(network, trade)
     assert status == "pending", f"the trade is {status} after the answer {result}"
+
+
+def test_conflict_holds_a_pending_trade_beside_a_queued_row(network, monkeypatch):
+    trade = roll_trade(network, monkeypatch, 6)
+    network.run_command("operator", "parameters", "--max-pending-trades=4")
+    recent = replace(trade, trade_id="T2", trade_date=trade.trade_date + timedelta(days=6))
+    with network.connect_buyer() as buyer, ThreadPoolExecutor(1) as executor:
+        # T2 lacks the security too, so it fills the pair's quota until the deposit.
+        buyer.submit_trade(recent)
+        rows = [replace(trade, amount=1), replace(recent, trade_id="T3")]
+        submission = executor.submit(buyer.submit_trades, rows)
+
+        def check_hold():
+            check_equal("held", buyer.get_trade("T1", trade.trade_date).pending.is_held, True)
+
+        # The node waits 30 s for the queued row before it answers.
+        network.wait_for_check(check_hold, 20)
+        network.run_command("deposit", network.seller, trade.isin, 3)
+        assert [it.status for it in submission.result()] == ["rejected", "accepted"]
 
 
 def test_rows_of_one_request_get_their_own_answers(network, monkeypatch):

@@ -430,6 +430,10 @@ class MemberClient:
         cap = str(check_amount("cash_cap", cash_cap, 0))
         self._execute_command("authorise_batch", idempotency_key, batch_id=batch_id, cash_cap=cap)
 
+    def report_ready(self) -> None:
+        """After an unanswered funding call, make the next one wait for `authorise_batch`."""
+        self._execute_command("report_ready", None)
+
     def hold_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
     ) -> None:

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, NodeEpoch,
-    Receipt, Rejection, RequestKey, TradeId, encode,
+    RULES_5, Receipt, Rejection, RequestKey, TradeId, encode,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -14,6 +14,7 @@ use super::{
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
     freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands},
+    id_holds::has_rules_5,
     names::Names,
     projection::find_shortfall,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
@@ -99,7 +100,9 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
         Hold { trade_id, .. } | Release { trade_id, .. } | Cancel { trade_id, .. } => {
             (None, Some(trade_id.as_str()))
         }
-        AuthoriseBatch { .. } | SetAgreements { .. } | FinishRecovery {} => (None, None),
+        AuthoriseBatch { .. } | SetAgreements { .. } | FinishRecovery {} | ReportReady {} => {
+            (None, None)
+        }
     };
     ApiError::rejected(rejection.describe(|_| asset.map(String::as_str), trade_id))
 }
@@ -222,7 +225,11 @@ async fn resolve_command(
             asset: find_asset(asset).await?,
             amount: amount.0,
         }]),
+        CommandRequest::FinishRecovery {} if !has_rules_5(node).await? => {
+            return Err(MemberError::RulesTooOld(RULES_5).into());
+        }
         CommandRequest::FinishRecovery {} => Command::FinishRecovery,
+        CommandRequest::ReportReady {} => Command::ReportReady,
         CommandRequest::Revoke { asset } => Command::Revoke { asset: find_asset(asset).await? },
         CommandRequest::Withdraw { asset, amount } => {
             Command::Withdraw(AssetAmount { asset: find_asset(asset).await?, amount: amount.0 })

@@ -19,6 +19,9 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const UNKNOWN_REASON: &str = "trade_date is outside the retention window, and the node \
     could not look up or hold a pending trade with this trade_id in time; repeat the row";
 
+/// A submission's trades, its conflict flag, and its start.
+type Request<'a> = (&'a [NewTrade], bool, RequestStart);
+
 #[derive(Clone, Copy)]
 enum Verdict {
     Repeat(TradeNumber),
@@ -53,37 +56,22 @@ impl ExpiredRows {
         (!self.0.is_empty()).then(|| others.map(|(_, trade)| *trade).collect())
     }
 
-    /// Takes the `acks` of the other trades, and leaves one for each of `trades`. Returns the indexes of the
-    /// rows whose answer is unknown although they are not queued.
+    /// Holds the trades that these rows conflict with, and returns the rows' answers.
     pub async fn answer_rows(
-        mut self,
+        self,
         node: &MemberNode,
-        (trades, holds_conflicts, start): (&[NewTrade], bool, RequestStart),
-        acks: &mut Vec<Option<TradeAck>>,
+        (trades, holds_conflicts, start): Request<'_>,
         deadline: Instant,
-    ) -> FxHashSet<usize> {
-        if !self.0.is_empty() {
-            let mut others = std::mem::take(acks).into_iter();
-            let get_ack = |index| if self.0.contains_key(&index) { None } else { others.next()? };
-            *acks = (0..trades.len()).map(get_ack).collect();
-        }
-        let (context, deadline) = (node.context(), deadline.max(Instant::now() + MIN_TIMEOUT));
-        let mut unknown_indexes = FxHashSet::default();
-        let rejected = (0..trades.len()).filter(|index| acks[*index] == Some(OUTSIDE_WINDOW));
-        let rejected = Vec::from_iter(rejected.map(|index| (index, trades[index])));
-        if !rejected.is_empty() {
-            match timeout_at(deadline, context.wait_for_log_end()).await {
-                Ok(Ok(_)) => self.0.extend(find_verdicts(node, rejected).await),
-                _ => unknown_indexes.extend(rejected.iter().map(|(index, _)| index)),
-            }
-        }
+    ) -> ExpiredAnswers {
+        let context = node.context();
         let holds_conflicts = holds_conflicts && context.role.get_state().has_rules_4();
-        let (mut hold_indexes, mut numbers) = (Vec::new(), Vec::new());
+        let (mut acks, mut hold_indexes, mut numbers) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (index, verdict) in self.0 {
-            acks[index] = Some(match verdict {
+            let ack = match verdict {
                 Verdict::Repeat(number) => TradeAck::Duplicate(number),
                 Verdict::Conflict(_) => TradeAck::Rejected(TradeRejection::ConflictingTerms),
-            });
+            };
+            acks.insert(index, Some(ack));
             if let Verdict::Conflict(Some(number)) = verdict
                 && holds_conflicts
                 && !context.order.is_released_since(&start, trades[index].to_subject())
@@ -94,19 +82,55 @@ impl ExpiredRows {
         }
         if !numbers.is_empty() {
             let holds = send_instructions(node, (Instruction::Hold, start), numbers);
-            match timeout_at(deadline, holds).await {
+            match timeout_at(extend_deadline(deadline), holds).await {
                 Ok(Ok(results)) => {
-                    for (index, _) in hold_indexes.iter().zip(results).filter(|it| it.1.is_ok()) {
-                        acks[*index] =
-                            Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
-                    }
+                    let held = hold_indexes.into_iter().zip(results).filter(|it| it.1.is_ok());
+                    let ack = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+                    acks.extend(held.map(|(index, _)| (index, Some(ack))));
                 }
-                _ => unknown_indexes.extend(hold_indexes),
+                _ => acks.extend(hold_indexes.into_iter().map(|index| (index, None))),
             }
         }
-        unknown_indexes.iter().for_each(|index| acks[*index] = None);
-        unknown_indexes
+        ExpiredAnswers(acks)
     }
+}
+
+/// The answers of [`ExpiredRows`], by index. `None` is an unknown answer.
+pub(super) struct ExpiredAnswers(BTreeMap<usize, Option<TradeAck>>);
+
+impl ExpiredAnswers {
+    /// Takes the `acks` of the other trades, and leaves one for each of `trades`. Returns the indexes of the
+    /// rows whose answer is unknown although they are not queued.
+    pub async fn merge_acks(
+        mut self,
+        node: &MemberNode,
+        request @ (trades, ..): Request<'_>,
+        acks: &mut Vec<Option<TradeAck>>,
+        deadline: Instant,
+    ) -> FxHashSet<usize> {
+        if !self.0.is_empty() {
+            let mut others = std::mem::take(acks).into_iter();
+            let get_ack = |index| if self.0.contains_key(&index) { None } else { others.next()? };
+            *acks = (0..trades.len()).map(get_ack).collect();
+        }
+        let rejected = (0..trades.len()).filter(|index| acks[*index] == Some(OUTSIDE_WINDOW));
+        let rejected = Vec::from_iter(rejected.map(|index| (index, trades[index])));
+        if !rejected.is_empty() {
+            match timeout_at(extend_deadline(deadline), node.context().wait_for_log_end()).await {
+                Ok(Ok(_)) => {
+                    let rows = ExpiredRows(find_verdicts(node, rejected).await);
+                    self.0.extend(rows.answer_rows(node, request, deadline).await.0);
+                }
+                _ => self.0.extend(rejected.iter().map(|(index, _)| (*index, None))),
+            }
+        }
+        self.0.iter().for_each(|(index, ack)| acks[*index] = *ack);
+        self.0.into_iter().filter(|(_, ack)| ack.is_none()).map(|(index, _)| index).collect()
+    }
+}
+
+fn extend_deadline(deadline: Instant) -> Instant {
+    deadline.max(Instant::now() + MIN_TIMEOUT)
 }
 
 async fn find_verdicts(
@@ -130,7 +154,7 @@ async fn find_verdicts(
         });
         verdicts.collect()
     };
-    node.read_books(search).await
+    node.scan_books(search).await
 }
 
 /// Returns `None` for a match, which only the ledger can record. Without it, the trade cannot settle.

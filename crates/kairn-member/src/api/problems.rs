@@ -108,7 +108,8 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         is_unfunded,
         "funding_stopped",
         "The node authorises no batch until `kairn funding resume`. Only standing caps and manual \
-         authorisations let trades settle.",
+         authorisations let trades settle. After an unanswered call, the next stays open only after \
+         `kairn funding report-ready`.",
     );
     report(
         is_uncovered && !is_unfunded && !is_suspended,

@@ -47,7 +47,7 @@ pub(super) async fn wait_for_queued_conflicts(
         }
         (matching, own_subjects)
     };
-    let (matching, own_subjects) = node.scan_books(list_matching).await;
+    let (matching, own_subjects) = node.read_books(list_matching).await;
     // A row holds only a trade that the counterparty submitted.
     blocked.retain(|subject| !own_subjects.contains(subject));
     loop {

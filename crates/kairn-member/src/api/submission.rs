@@ -108,10 +108,14 @@ pub(super) async fn submit_trades(
     state.order.add_submission_barriers(invalid_rows.filter_map(|row| row.subject));
     // The header is sent now, and tells the caller that its next request cannot overtake this one.
     let answers = async move {
-        let mut answers = wait_for_answers(&node, submission, deadline).await;
-        let (request, acks) =
-            ((&rows.trades[..], holds_conflicts, start), &mut answers.progress.acks);
-        answers.unknown_indexes = expired.answer_rows(&node, request, acks, deadline).await;
+        let request = (&rows.trades[..], holds_conflicts, start);
+        // A hold must not wait for a queued row, or its trade could settle meanwhile.
+        let (mut answers, expired) = tokio::join!(
+            wait_for_answers(&node, submission, deadline),
+            expired.answer_rows(&node, request, deadline)
+        );
+        let acks = &mut answers.progress.acks;
+        answers.unknown_indexes = expired.merge_acks(&node, request, acks, deadline).await;
         if acks.contains(&Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))) {
             wait_for_own_commands(&node).await;
         }

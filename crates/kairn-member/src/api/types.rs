@@ -404,6 +404,8 @@ pub enum CommandRequest {
     },
     /// Ends the member's recovery from a loss of data without resuming funding.
     FinishRecovery {},
+    /// Makes funding wait for the member's answers again, after it has left a call unanswered.
+    ReportReady {},
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -30,6 +30,8 @@ enum FundingAction {
     Resume,
     /// After a loss of data, end the member's recovery without resuming funding
     FinishRecovery,
+    /// After an unanswered funding call, make the next one wait for a manual authorisation
+    ReportReady,
 }
 
 pub async fn show_funding(
@@ -37,14 +39,8 @@ pub async fn show_funding(
     args: FundingArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    match args.action {
-        Some(FundingAction::FinishRecovery) => {
-            client
-                .execute_command(&CommandRequest::FinishRecovery {}, &create_random_key())
-                .await?;
-        }
-        Some(action) => client.set_funding_enabled(action == FundingAction::Resume).await?,
-        None => {}
+    if let Some(action) = args.action {
+        apply_action(client, action).await?;
     }
     let mut node = client.get_status().await?;
     // A node that is catching up refuses to list its calls, and its state is still of use.
@@ -78,6 +74,16 @@ pub async fn show_funding(
         parts.retain(|part| !part.is_empty());
         parts.join("\n")
     })
+}
+
+async fn apply_action(client: &ApiClient, action: FundingAction) -> Result<(), ApiClientError> {
+    let request = match action {
+        FundingAction::Stop => return client.set_funding_enabled(false).await,
+        FundingAction::Resume => return client.set_funding_enabled(true).await,
+        FundingAction::FinishRecovery => CommandRequest::FinishRecovery {},
+        FundingAction::ReportReady => CommandRequest::ReportReady {},
+    };
+    client.execute_command(&request, &create_random_key()).await.map(drop)
 }
 
 fn format_node(node: &NodeStatus) -> String {

@@ -132,11 +132,15 @@ async fn check_skipped_rows(
             trade_ids.insert(text);
         }
     }
-    for (line, text) in skipped.iter().filter(|(_, text)| TradeId::new(text.as_bytes()).is_some()) {
+    skipped.retain(|(_, text)| TradeId::new(text.as_bytes()).is_some());
+    // In this order, a trade that is accepted meanwhile is found by one of the two.
+    let queued = if skipped.is_empty() { Vec::new() } else { client.list_queued().await?.trades };
+    for (line, text) in &skipped {
+        let is_queued = queued.iter().any(|trade| trade.trade_id == *text);
         match client.get_trade(text, None).await {
-            Err(ApiClientError::Response { status: 404, .. }) => {}
+            Err(ApiClientError::Response { status: 404, .. }) if !is_queued => {}
             // The status 400 means that the id exists on several dates.
-            Ok(_) | Err(ApiClientError::Response { status: 400, .. }) => {
+            Ok(_) | Err(ApiClientError::Response { status: 400 | 404, .. }) => {
                 let cause = format!(
                     "{text:?} is the id of a trade, but the row precedes the header or has the form \
                      of a total; move the header up, or name that trade on the command line"
