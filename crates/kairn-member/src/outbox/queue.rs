@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kairn_protocol::{TradeGroup, TradeId, limits::MAX_GROUP_TRADES};
+use kairn_protocol::{NodeEpoch, TradeGroup, TradeId, limits::MAX_GROUP_TRADES};
 use tokio::time::Instant;
 
 use super::{
@@ -140,11 +140,14 @@ impl TradeQueue {
             self.open.trades.first().map(|it| (it.trade_date, self.open.holds_conflicts));
         if open_kind != Some((trades[0].trade_date, holds_conflicts))
             || self.open.trades.len() + trades.len() > MAX_GROUP_TRADES
+            || NodeEpoch::from_sequence(self.open.first_sequence)
+                != NodeEpoch::from_sequence(next_sequence)
         {
             self.seal_open_chunk();
-            (self.open.holds_conflicts, self.open.first_sequence) =
-                (holds_conflicts, next_sequence);
         }
+        // One of `trades` may have been rejected since the chunk's first row came. A restart must not take
+        // that for its answer.
+        (self.open.holds_conflicts, self.open.first_sequence) = (holds_conflicts, next_sequence);
         self.count_new_trades(trades.len(), now);
         self.open.trades.extend_from_slice(trades);
     }

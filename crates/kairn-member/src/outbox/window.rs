@@ -82,8 +82,10 @@ pub(super) fn has_room_for_group(
         && !(is_partial && own_groups.filter(|it| it.is_partial).count() >= MAX_PARTIAL_GROUPS)
 }
 
+/// A refused row does not count, because each counterparty can have one for as long as a quota is full.
 pub(super) fn count_unanswered_trades(open: &OpenCommands) -> usize {
-    open.values().filter(|open| !open.is_inherited).map(|open| open.trade_count).sum()
+    let groups = open.values().filter(|open| !open.is_inherited && !open.is_refused);
+    groups.map(|open| open.trade_count).sum()
 }
 
 /// Returns when a group that has room for further trades is due, if its first came at `start_time`.

@@ -349,3 +349,78 @@ async fn groups_that_are_in_flight_at_the_close_of_a_full_batch_keep_their_order
         assert!(first < second, "the later trade has the lower number");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, seller) = (fixture.start_node(BUYER).await, fixture.connect(&get_bic(SELLER)));
+    wait_for_batches(&buyer, 1).await;
+    seller.execute(&create_agreement(BUYER, AgreementLimit::Revoked)).await.unwrap();
+    fixture.set_link_delays(BUYER, Some(Duration::ZERO));
+    submit_trades(&buyer, 0..1).await;
+    // The second date completes the first row's group. The third row waits for others to join it.
+    let mut trades = create_trades(BUYER, 1..4);
+    trades[1].trade_date.0 -= 1;
+    let first = buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+    buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
+    let acks = await_bounded(first.wait_for_acks()).await.unwrap();
+    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::NoAgreement)]);
+
+    buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+    fixture.set_isolated(BUYER, true);
+    assert!(buyer.list_queued_trades().await.unwrap().ends_with(&[trades[2], trades[0]]));
+    buyer.shut_down().await;
+    seller.execute(&create_agreement(BUYER, AgreementLimit::Unlimited)).await.unwrap();
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 3).await;
+    assert_eq!(list_pending(&buyer, SELLER).await, [trades[2].trade_id, trades[0].trade_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_refused_lanes_than_the_smallest_rate_window_delay_no_row_that_has_room() {
+    const LANE_COUNT: u16 = 600;
+    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let operator = fixture.connect("operator");
+    let members = Vec::from_iter((3..3 + LANE_COUNT).map(MemberId));
+    let admissions = members.iter().map(|member| MemberAdmission {
+        bic: format!("BANKDEFF{:03}", member.0),
+        ..create_admission(*member)
+    });
+    operator.execute(&Command::AdmitMembers(admissions.collect())).await.unwrap();
+    for member in &members {
+        let agreement = create_agreement(BUYER, AgreementLimit::Unlimited);
+        fixture.connect(&get_bic(*member)).execute(&agreement).await.unwrap();
+    }
+    let set_quota = async |max_pending_trades| {
+        let parameters = Parameters { max_pending_trades, ..create_parameters() };
+        operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    };
+    set_quota(PAIR_QUOTA).await;
+    let mut trades = create_trades(BUYER, 2000..2000 + u64::from(LANE_COUNT));
+    trades.iter_mut().zip(members).for_each(|(it, member)| it.terms.counterparty = member);
+    let submission = buyer.submit_trades(trades).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+
+    // Each of these rows is rejected, so it needs no room.
+    let mut submissions = Vec::new();
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(20)));
+    for index in 3000..3600 {
+        let mut trade = create_third_member_trade(index);
+        trade.terms.quantity = 0;
+        submissions.push(buyer.submit_trades(vec![trade]).await.unwrap());
+        sleep(Duration::from_millis(20)).await;
+    }
+    for rejected in submissions {
+        let acks = await_bounded(rejected.wait_for_acks()).await.unwrap();
+        assert!(matches!(acks[..], [TradeAck::Rejected(_)]), "{acks:?}");
+    }
+    // The newest lane stays at its pair quota.
+    let refused = create_trades(BUYER, 4000..4001);
+    buyer.submit_trades(refused.clone()).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    set_quota(4 * PAIR_QUOTA).await;
+    let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
+    assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
+    assert_eq!(buyer.list_queued_trades().await.unwrap(), refused);
+}
