@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
 use futures::{StreamExt, TryStreamExt, stream};
+use kairn_client::ClientError;
 use kairn_protocol::{
     BatchId, MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus,
     parse_trade_date,
@@ -28,6 +29,9 @@ const DEFAULT_PAGE_TRADES: usize = 1000;
 const MAX_ORDINARY_PAGE_TRADES: usize = 50_000;
 /// The most dates that one look-up queries at a time.
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// The longest lag of the ledger's clock that a search covers. With two retention windows, this many dates
+/// fit [`kairn_protocol::limits::MAX_TRADE_LOOKUPS`].
+const MAX_CLOCK_LAG_DAYS: u16 = 800;
 /// How long a look-up waits for the books to verify the batch that ended its trade.
 const BOOKING_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -95,7 +99,8 @@ pub(super) async fn find_trade(
 }
 
 /// Returns the retention window around the ledger's date and around this machine's. They differ if
-/// settlement is delayed, or if a clock is wrong.
+/// settlement is delayed, or if a clock is wrong. While the ledger's clock catches up after an outage, it
+/// also returns the dates from the retention floor on.
 pub(super) async fn list_retained_dates(
     state: &ApiState,
     node: &MemberNode,
@@ -104,7 +109,15 @@ pub(super) async fn list_retained_dates(
     let local_date = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
     let ledger_date = node.read_books(|books| books.checkpoint().date).await;
     let get_window = |TradeDate(day)| day.saturating_sub(day_count)..=day.saturating_add(1);
-    Ok([local_date, ledger_date].into_iter().flat_map(get_window).map(TradeDate).collect())
+    let TradeDate(floor) = match node.client().get_network().await {
+        // Release 0.4.0 lacks the query.
+        Err(ClientError::InvalidRequest(_)) => ledger_date,
+        network => network?.retention_floor,
+    };
+    let window_start = *get_window(ledger_date).start();
+    let earlier_days = floor.max(window_start.saturating_sub(MAX_CLOCK_LAG_DAYS))..window_start;
+    let days = [local_date, ledger_date].into_iter().flat_map(get_window).chain(earlier_days);
+    Ok(days.map(TradeDate).collect())
 }
 
 fn search_pending(
