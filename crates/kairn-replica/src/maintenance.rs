@@ -75,6 +75,17 @@ async fn update_owner_format(node: &Arc<Node>, stored: Format) -> Result<Format,
     node.run_blocking(write).await.map(|()| format)
 }
 
+/// Returns whether a disk is nearly full, and the other replicas that answer are no majority. `is_disk_low`
+/// is this replica's state, and `peer_count` includes the peers that have no entry in `reports`.
+pub(crate) fn lacks_majority_with_space(
+    is_disk_low: bool,
+    reports: &[PeerHealth],
+    peer_count: usize,
+) -> bool {
+    let low_count = reports.iter().filter(|it| it.is_disk_low).count() + usize::from(is_disk_low);
+    low_count > 0 && 2 * (reports.len() + 1 - low_count) <= peer_count + 1
+}
+
 /// Polls the peers. Refuses new trades while this disk is nearly full, or while no majority has free space.
 pub(crate) async fn monitor_health(
     node: Arc<Node>,
@@ -108,10 +119,9 @@ pub(crate) async fn monitor_health(
         });
         let reports: Vec<PeerHealth> =
             join_all(polls).await.into_iter().flatten().flatten().collect();
-        let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
-        node.relay
-            .is_disk_full
-            .store(is_disk_low || 2 * low_disk_count > peer_ids.len(), Ordering::Relaxed);
+        let is_disk_full =
+            is_disk_low || lacks_majority_with_space(false, &reports, peer_ids.len());
+        node.relay.is_disk_full.store(is_disk_full, Ordering::Relaxed);
         node.peers.record_health(reports, node.consensus.get_vote_epoch());
         crate::monitoring::update_problems(&node);
         leader::update_leader_preference(&node);

@@ -108,3 +108,21 @@ async fn subscription_outlasts_a_wait_for_the_read_budget() {
     assert!(start.elapsed() > Duration::from_secs(5), "the read did not wait for the budget");
     assert_eq!((page.through_index, page.frames), (expected.through_index, expected.frames));
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_trades_are_refused_while_the_majority_needs_a_nearly_full_disk() {
+    let mut fixture = Fixture::start().await;
+    fixture.cluster.get_machine(ReplicaId(3)).disk.set_capacity(1 << 20);
+    fixture.cluster.kill_replica(ReplicaId(5));
+    sleep_ms(5_000).await;
+    fixture.purchase("before").await;
+
+    fixture.cluster.kill_replica(ReplicaId(4));
+    sleep_ms(5_000).await;
+    let member = fixture.members[0].with_timeout(Duration::from_secs(10));
+    let result = member.execute(&build_purchases(&["during"])).await;
+    assert!(result.is_err(), "{result:?}");
+
+    fixture.cluster.start_replica(ReplicaId(4));
+    fixture.purchase("after").await;
+}
