@@ -6,40 +6,12 @@ from datetime import timedelta
 import pytest
 from local_network import check_equal
 from msgspec.structs import replace
+from rolled_trade import deposit_security, roll_trade
 from running_network import LIBFAKETIME
 
 pytestmark = pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
-DAY_MS = 86_400_000
 # With the default `retention_days`, the floor is 5 days before the ledger's date.
 DAY_COUNTS = [6, 5]
-
-
-def roll_trade(network, monkeypatch, day_count):
-    """Return a sale, submitted by its seller, that has lacked its security for `day_count` days."""
-    network.run_command("operator", "parameters", f"--max-clock-step-ms={7 * DAY_MS}")
-    trade = network.create_trade("T1")
-    with network.connect_member(network.seller) as seller:
-        balance = seller.get_balances().get_balance(trade.isin)
-        seller.withdraw(trade.isin, balance, idempotency_key="all")
-        seller.submit_trade(trade)
-    network.kill_nodes()
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(LIBFAKETIME))
-        patch.setenv("DONT_FAKE_MONOTONIC", "1")
-        patch.setenv("FAKETIME", f"+{day_count}d")
-        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
-    for bic in (network.buyer, network.seller):
-        network.wait_for_member(bic)
-    network.wait_for_batches(3)
-    return trade
-
-
-def deposit_security(network, trade):
-    """Return the trade's status once its seller has cover."""
-    network.run_command("deposit", network.seller, trade.isin, trade.quantity)
-    network.wait_for_batches(4)
-    with network.connect_buyer() as buyer:
-        return buyer.get_trade(trade.trade_id, trade.trade_date).status
 
 
 @pytest.mark.parametrize("day_count", DAY_COUNTS)
@@ -90,3 +62,29 @@ def test_rows_of_one_request_get_their_own_answers(network, monkeypatch):
     # The outbox would send the row when no request waits to hold the trade.
     network.crash_nodes(*network.replicas)
     assert network.queue_trade(replace(trade, amount=1)) == "unknown"
+
+
+def test_rejection_of_a_settled_trade_says_that_it_may_have_settled(network, monkeypatch):
+    trade = roll_trade(network, monkeypatch, 6)
+    assert deposit_security(network, trade) == "settled"
+    with network.connect_member(network.seller) as seller:
+        [result] = seller.submit_trades([trade])
+    assert result.status == "rejected" and "may have settled" in result.reason, result
+
+
+def test_conflicting_submission_holds_a_trade_that_a_wrong_clock_admitted(network, monkeypatch):
+    trade = roll_trade(network, monkeypatch, 4)
+    trade = replace(trade, trade_id="T2", trade_date=trade.trade_date + timedelta(days=4))
+    with network.connect_member(network.seller) as seller:
+        seller.submit_trade(trade)
+    network.run_command("operator", "pause")
+    network.kill_nodes()
+    network.start_nodes(*network.replicas, network.buyer_node)
+    network.wait_for_member(network.buyer)
+    network.run_command("operator", "rewind-clock")
+    network.run_command("operator", "resume")
+    network.wait_for_batches(3)
+    with network.connect_buyer() as buyer:
+        rows = [replace(trade, trade_id="T3"), replace(trade, amount=1)]
+        assert [it.status for it in buyer.submit_trades(rows)] == ["rejected", "rejected"]
+        assert buyer.get_trade("T2", trade.trade_date).pending.is_held

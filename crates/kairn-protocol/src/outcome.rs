@@ -117,7 +117,10 @@ pub enum TradeRejection {
     AgreementLimitExceeded,
     #[error("the buyer or the seller is suspended")]
     MemberSuspended,
-    #[error("trade_date is outside the retention window")]
+    #[error(
+        "trade_date is outside the retention window; an earlier submission of this trade may have \
+         settled, so check the statements before you enter it under another date"
+    )]
     DateOutsideWindow,
     #[error(
         "the counterparty submitted trade_id with other terms; its trade is now held until you release it"
