@@ -17,13 +17,13 @@ and a pending trade stays for ever. The member node passes the rejection on, alt
 
 **Fix.** The member node's API answers such a row from its books (`api/expired_trades.rs`): `duplicate` for equal terms, and for other terms a conflict, with a `Hold` if the row has the flag.
 A row whose date has clearly expired does not enter the outbox, so it is never `queued`, and has no `trade_rejected` event. If its hold gets no answer, it is `unknown`.
-Any other row that the ledger rejects for its date is looked up afterwards, which covers midnight. It works under every version of the rules.
+Any other row that the ledger rejects for its date is looked up afterwards, which covers midnight, and a future date that a wrong clock admitted. It works under every version of the rules.
 
 **Rejected.** Extending `may_repeat` in rules 5: the index drops a date about two days later, while a trade can stay pending for ever.
 
 **Cost.** A request with an expired date reads the pending trades up to twice, and waits for the books.
 
-**Limits.** A trade that has settled is outside the window, so its repeat is still rejected. So is the match of an unmatched trade, which then cannot settle.
-A row whose date expires while it is queued still has its `trade_rejected` event, and holds nothing until it is repeated. Programs that use the node's Rust API get the ledger's answer.
+**Limits.** A trade that has settled is outside the window, so its repeat is still rejected ([F239](bug-F239-rejected-repeat-of-settled-trade.md)). So is the match of an unmatched trade, which then cannot settle.
+A row whose date expires while it is queued still has its `trade_rejected` event, and holds nothing until it is repeated ([F240](bug-F240-conflict-expires-while-queued.md)). Programs that use the node's Rust API get the ledger's answer.
 
 **Tests.** `tests/regressions/test_repeat_below_retention_floor.py`.

@@ -14,6 +14,7 @@ It showed in three runs of three. With all replicas running, the trade is reject
 **Proposed fix.** Refuse only dates that the estimate `time_ms` allows, plus a small margin, since only those will be reported. Or let the node send the groups of other dates past one that gets `LedgerDateBehind`, which ends this whole family of bugs.
 
 **Why it is open.** The two running replicas cannot tell whose clock is right. If they trusted the estimate, the opposite fault, a clock that is behind after a long outage, would finally reject today's trades.
-Letting other dates pass changes the order of the outbox, and was not built. Trades only wait, and the wait ends with either fault.
+Letting other dates pass changes the order of the outbox, and was not built. The outbox's lanes do not suffice: there is one for each counterparty, so the row would still block that counterparty's trades.
+Lanes by date would change the order of one counterparty's rows, and their recovery after a restart. Trades only wait, and the wait ends with either fault.
 
 **Test.** `test_future_date_delays_no_other_trade` in `tests/known_issues` is expected to fail.

@@ -1,0 +1,13 @@
+# F241: an `Instruct` sends the counterparty one event for each copy of a trade number
+
+Status: open
+
+A model testing the core suspected it, and another reproduced it on the in-memory cluster. No result is wrong, and no delay was measured.
+
+**Symptom.** One `Instruct` with the same number 16,384 times puts 16,384 `CounterpartyInstruction` events in the counterparty's stream. Only the sender's byte quota limits the rate.
+
+**Cause.** `Request::InstructEach` (`kairn-ledger/src/settlement/commands.rs`) sends a notice for each item that applies, also if it changes nothing.
+
+**Why it is open.** Skipping copies changes a ledger result, and does not end the flood: a member with 16,384 pending trades gets the same rate by holding and releasing them in turn. That needs a quota on notices for each pair, which must never refuse a needed hold.
+
+**Test.** `instruction_that_repeats_a_trade_number_notifies_the_counterparty_once` (kairn-member) is expected to fail.
