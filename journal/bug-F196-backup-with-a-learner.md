@@ -14,7 +14,7 @@ The signers follow the directory, whether or not the new replica votes.
 
 The wait can also be skipped. `Query::Problems` may go to the new replica if the backup's `network.toml` does not list it, and a replica that does not serve reports no problem of the signers. That affected 1 or 2 of the concurrent backups in each of 4 runs.
 
-**Fix.** The restore counts the learner (`kairn-consensus/src/forced_promotion.rs`). If the loss has been accepted, and `lost_replicas` leaves no majority of the voters, but one of the voters and learners together, the remaining replica with the best log
+**Fix.** The restore counts the learner (`kairn-coordinator/src/promotion.rs`). If the loss has been accepted, and `lost_replicas` leaves no majority of the voters, but one of the voters and learners together, the remaining replica with the best log
 appends that membership itself. It does so once all the remaining ones have stored the new epoch, and they keep their permission until then, so a crash at any point can be repeated. Without the entry, no leader could ever be elected in that state.
 
 The backup asks every replica for its problems if the first one does not serve.
@@ -22,6 +22,6 @@ The backup asks every replica for its problems if the first one does not serve.
 **Rejected.** Failing the backup: every earlier backup needs the same keys, and has less data. Promoting a replica before it runs: a restart of either voter would wait for it.
 Adding the entry in `kairn restore`: without a new epoch, its log id could be that of another entry on a surviving disk.
 
-**Limit.** The signers must have changed before the backup ([F155](bug-F155-backup-keeps-old-signers.md)). Without an accepted loss nothing is promoted, so a running network of two voters still needs both until the third has joined.
+**Limit.** The signers must have changed before the backup ([F155](bug-F155-backup-keeps-old-signers.md)). Without an accepted loss nothing is promoted, so a running network of two voters still needs both until the third has joined, or the runbook for a lost majority ([F232](bug-F232-intact-voter-blocks-promotion.md)).
 
 **Tests.** `restore_counts_the_learners_at_any_order_of_starts_and_power_losses`, and `test_backup_from_before_the_new_replica_votes_settles_with_a_majority_of_the_keys`. The race with a replica that does not serve has no test.

@@ -163,9 +163,12 @@ class LocalNetwork:
         statuses = [replica["status"] for replica in status["replicas"]]
         return [status for status in statuses if status and status["is_serving"]]
 
-    def wait_for_replicas(self, replica_count: int) -> None:
+    def wait_for_replicas(
+        self, replica_count: int, timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> None:
         self.wait_for_check(
-            lambda: check_equal("serving replicas", len(self.list_statuses()), replica_count)
+            lambda: check_equal("serving replicas", len(self.list_statuses()), replica_count),
+            timeout_seconds,
         )
 
     def get_settled_batch(self) -> int:

@@ -3,7 +3,10 @@
 import re
 import shutil
 
+import pytest
 from local_network import check_equal
+
+RECOVERY_TIMEOUT_SECONDS = 30
 
 
 def replace_third_replica(network, *flags):
@@ -34,7 +37,7 @@ def check_restore_without_the_first_replica(network):
         options = ["--config", network.get_config_path(replica), "--allow-lost-majority"]
         network.run_command("restore", "backup", *options)
         network.start_nodes(replica)
-    network.wait_for_replicas(2)
+    network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)
     network.run_command("operator", "resume")
     network.wait_for_batches(2)
 
@@ -52,6 +55,25 @@ def test_backup_from_before_the_new_replica_votes_settles_with_a_majority_of_the
     replace_third_replica(network)
     network.run_command("backup", "backup")
     check_restore_without_the_first_replica(network)
+    network.run_command("audit", "--as", "auditor")
+
+
+@pytest.mark.parametrize("backup_arguments", [["backup"], []])
+def test_intact_voter_and_a_learner_settle_and_lose_nothing(network, backup_arguments):
+    replace_third_replica(network)
+    network.run_command("backup", "backup")
+    network.run_command("deposit", network.buyer, "EUR", 1, "--reference=AFTER-THE-BACKUP")
+    network.wait_for_batches(2)
+    network.kill_nodes()
+    for replica, arguments in (("replicas/2", []), ("replicas/4", backup_arguments)):
+        network.set_option(replica, "lost_replicas", "[1, 3]")
+        options = ["--config", network.get_config_path(replica), "--allow-lost-majority"]
+        network.run_command("restore", *arguments, *options)
+        network.start_nodes(replica)
+    network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)
+    network.run_command("operator", "resume")
+    network.wait_for_batches(2)
+    assert "AFTER-THE-BACKUP" in network.run_process("movements", "--json").stdout
     network.run_command("audit", "--as", "auditor")
 
 

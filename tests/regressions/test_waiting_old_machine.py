@@ -2,6 +2,8 @@
 
 import pytest
 
+RECOVERY_TIMEOUT_SECONDS = 30
+
 
 @pytest.mark.parametrize("is_restart", [True, False])
 def test_waiting_old_machine_does_not_block_a_start_of_all_replicas(network, is_restart):
@@ -15,7 +17,7 @@ def test_waiting_old_machine_does_not_block_a_start_of_all_replicas(network, is_
         network.start_nodes(*restored)
         for replica_id, node in enumerate(restored, start=1):
             network.register_address(replica_id, node)
-        network.wait_for_replicas(3)
+        network.wait_for_replicas(3, RECOVERY_TIMEOUT_SECONDS)
         network.crash_nodes(*restored)
 
     log_length = len(network.read_log("replicas/3"))
@@ -23,4 +25,4 @@ def test_waiting_old_machine_does_not_block_a_start_of_all_replicas(network, is_
     network.wait_for_log("replicas/3", "do not answer", log_length)
     network.start_nodes(*restored)
     network.register_address(3, restored[2])
-    network.wait_for_replicas(3)
+    network.wait_for_replicas(3, RECOVERY_TIMEOUT_SECONDS)

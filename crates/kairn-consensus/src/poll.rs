@@ -36,7 +36,8 @@ pub(crate) fn build_report(node: &Node) -> Report {
         incarnation: node.incarnation.id,
         vote: node.log.get_vote(),
         last_log_id,
-        voter_sets: membership.map(|membership| membership.voter_sets.clone()).unwrap_or_default(),
+        voter_sets: membership.as_ref().map(|it| it.voter_sets.clone()).unwrap_or_default(),
+        learners: membership.map(|it| it.learners.clone()).unwrap_or_default(),
         has_lost_disk,
         has_abandoned_log: node.log.has_abandoned_log()
             || time_ms >= node.config.bootstrap_deadline_ms,
@@ -54,8 +55,10 @@ pub(crate) fn answer_poll(
         node.lifecycle.fail(error.clone());
         return Err(error);
     }
+    let report = build_report(node);
     Ok(PollReply {
-        report: encode(&build_report(node)).into(),
+        report: encode(&report).into(),
+        learners: report.learners.iter().map(|id| id.0).collect(),
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
@@ -80,7 +83,8 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     }
     let report =
         decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))?;
-    Ok((report, !reply.is_caller_unverified))
+    let learners = reply.learners.into_iter().map(ReplicaId).collect();
+    Ok((Report { learners, ..report }, !reply.is_caller_unverified))
 }
 
 /// Polls `caller` at its address in the background, which shows the generation that runs there.

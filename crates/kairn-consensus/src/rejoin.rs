@@ -7,7 +7,10 @@ use std::{
 };
 
 use futures::{StreamExt, future, stream::FuturesUnordered};
-use kairn_coordinator::rejoin::{Blocker, Floors, LogId, PollOutcome, Report};
+use kairn_coordinator::{
+    promotion::find_promoted_voters,
+    rejoin::{Blocker, Floors, LogId, PollOutcome, Report},
+};
 use kairn_protocol::ReplicaId;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -146,6 +149,12 @@ async fn wait_until_rejoined(node: &Node) -> Result<(), FatalError> {
     }
 }
 
+/// Returns the voters of `report`, and its learners if no leader can be elected without them.
+fn list_named_replicas(node: &Node, report: &Report) -> BTreeSet<ReplicaId> {
+    let promoted_voters = find_promoted_voters(report, &node.config.lost_replicas);
+    report.voter_sets.iter().chain(&promoted_voters).flatten().copied().collect()
+}
+
 /// Calls every replica that the configuration, the own log or any report names. gRPC binds each
 /// response to its request, so an answer is always fresh and needs no nonce.
 struct Poller<'a> {
@@ -156,7 +165,7 @@ struct Poller<'a> {
 impl<'a> Poller<'a> {
     fn new(node: &'a Node) -> Self {
         let mut known_replicas = &node.config.genesis_voters | &node.config.seed_replicas;
-        known_replicas.extend(build_report(node).voter_sets.into_iter().flatten());
+        known_replicas.extend(list_named_replicas(node, &build_report(node)));
         Self { node, known_replicas: known_replicas.into() }
     }
 
@@ -233,7 +242,7 @@ impl<'a> Poller<'a> {
                 self.node.poll_failure_times.lock().entry(peer).or_insert_with(Instant::now);
             }
             let (report, is_fenced) = result.ok()?;
-            self.known_replicas.lock().extend(report.voter_sets.iter().flatten());
+            self.known_replicas.lock().extend(list_named_replicas(self.node, &report));
             is_fenced.then_some((peer, report))
         });
         future::join_all(polls).await.into_iter().flatten().collect()

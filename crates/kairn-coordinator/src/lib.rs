@@ -5,5 +5,6 @@ pub mod attestation;
 pub mod clock;
 pub mod flow;
 pub mod generations;
+pub mod promotion;
 pub mod rejoin;
 pub mod schedule;

@@ -23,6 +23,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kairn_protocol::{LogIndex, ReplicaId};
 use serde::{Deserialize, Serialize};
 
+use crate::promotion::find_promoted_voters;
+
 /// The terms of history epoch `n` start at `n` times this.
 const TERMS_PER_EPOCH: u64 = 1_000_000;
 /// The lowest epoch after the first, which is 0. Lower terms all belong to the first.
@@ -77,6 +79,9 @@ pub struct Report {
     pub last_log_id: Option<LogId>,
     /// The newest membership in the log: one set, two if joint, or none if the log is empty.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
+    /// The learners of that membership. They travel beside the encoded report, and 0.5.0 sends none.
+    #[serde(skip)]
+    pub learners: BTreeSet<ReplicaId>,
     /// The replica started from an empty or corrupt disk and has not rejoined since.
     pub has_lost_disk: bool,
     /// The cluster may once have had a log, so this replica's empty log is not a new cluster's.
@@ -172,6 +177,12 @@ pub enum Blocker {
          restore their disks, or accept the loss with `kairn restore --allow-lost-majority`"
     )]
     LostMajority(Vec<u64>),
+    #[error(
+        "lost_replicas leaves no majority of the voters, and replicas {0:?} do not vote yet; start the \
+         lost voters and unlist them, or accept the loss with `kairn restore --allow-lost-majority` on \
+         every remaining replica"
+    )]
+    UnpromotedLearners(Vec<u64>),
     #[error(
         "this replica's log continues with it as the only voter, but the log of replica {0} has more \
          voters; if that replica was removed, install the newest network.toml; otherwise move the \
@@ -317,6 +328,9 @@ impl Rejoin {
         if later.len() >= required.len() {
             required.extend(later);
         }
+        // Only a new epoch can then have a leader, and a learner may have the best log.
+        let promoted_voters = find_promoted_voters(best, &self.config.lost_replicas);
+        required.extend(promoted_voters.iter().flatten());
         required.retain(|&&id| id != own_id && !self.config.lost_replicas.contains(&id));
         let missing: Vec<_> =
             required.iter().filter(|id| !reports.contains_key(id)).map(|id| id.0).collect();
@@ -336,15 +350,20 @@ impl Rejoin {
         // Until an epoch has a log, only the loss of a majority justifies a vote in it.
         let log_epoch = best.get_log_epoch();
         if compute_epoch(vote.term) > log_epoch
+            && promoted_voters.is_none()
             && self.floors.is_none_or(|floors| floors.is_before_epoch_of(vote))
             && voter_sets.iter().all(|voters| is_half_intact(voters, log_epoch, &sources))
         {
             return Err(Blocker::RivalEpochs(voter_id));
         }
+        let learner_blocker = promoted_voters
+            .map(|_| Blocker::UnpromotedLearners(best.learners.iter().map(|id| id.0).collect()));
         if !is_new_cluster
             && !self.has_accepted_loss
-            && let Err(blocker) =
-                voter_sets.iter().try_for_each(|it| check_lost_disks(it, &sources))
+            && let Some(blocker) = voter_sets
+                .iter()
+                .find_map(|it| check_lost_disks(it, &sources).err())
+                .or(learner_blocker)
         {
             let allowed_epoch = self.allowed_epoch.filter(|_| self.floors.is_none());
             // Higher terms keep a disk of the abandoned history from winning an election, and from

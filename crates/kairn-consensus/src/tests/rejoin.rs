@@ -609,30 +609,94 @@ async fn restore_only(
     }
 }
 
+/// Returns intervals between starts, each with the delay of a power loss after the last start, if any.
+fn iter_start_schedules() -> impl Iterator<Item = (u64, Option<u64>)> {
+    let power_losses = (0..60).step_by(3).chain([200, 400]).map(|it| (0, Some(it)));
+    power_losses.chain([0, 5, 3_000].map(|it| (it, None)))
+}
+
+/// Starts `ids`, and checks that they commit with the voters 1 to `replica_count`.
+async fn check_promotion(
+    cluster: &mut Cluster,
+    ids: &[u64],
+    replica_count: u64,
+    (interval_ms, delay_ms): (u64, Option<u64>),
+) {
+    for &id in ids {
+        cluster.start(id).await;
+        sleep_ms(interval_ms).await;
+    }
+    if let Some(delay_ms) = delay_ms {
+        sleep_ms(delay_ms).await;
+        for &id in ids {
+            cluster.cut_power(id).await;
+        }
+        cluster.start_all(ids.iter().copied()).await;
+    }
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+    assert_eq!(cluster.get_status(ids[0]).voters, to_replica_ids(1..=replica_count));
+    assert_ne!(compute_epoch(cluster.get_status(ids[0]).term), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn restore_counts_the_learners_at_any_order_of_starts_and_power_losses() {
     for (voter_count, replica_count, ids) in
         [(2, 3, &[2, 3][..]), (2, 3, &[3, 2]), (4, 5, &[3, 4, 5]), (3, 5, &[5, 4, 3])]
     {
-        let power_losses = (0..60).step_by(3).chain([200, 400]).map(|it| (0, Some(it)));
-        for (interval_ms, delay_ms) in power_losses.chain([0, 5, 3_000].map(|it| (it, None))) {
+        for schedule in iter_start_schedules() {
             let (mut cluster, backup) = back_up_with_learners(voter_count, replica_count).await;
             restore_only(&mut cluster, &backup, ids, replica_count).await;
-            for &id in ids {
-                cluster.start(id).await;
-                sleep_ms(interval_ms).await;
-            }
-            if let Some(delay_ms) = delay_ms {
-                sleep_ms(delay_ms).await;
-                for &id in ids {
-                    cluster.cut_power(id).await;
-                }
-                cluster.start_all(ids.iter().copied()).await;
-            }
-            cluster.write(1).await;
-            cluster.check_convergence().await;
-            assert_eq!(cluster.get_status(ids[0]).voters, to_replica_ids(1..=replica_count));
+            check_promotion(&mut cluster, ids, replica_count, schedule).await;
         }
+    }
+}
+
+/// Returns a stopped cluster whose last replica is a learner that has never run, and a backup. `ids` declare
+/// the first half of the voters lost, and have entries after the backup.
+async fn lose_half_of_voters(ids: &[u64]) -> (Cluster, SnapshotPoint) {
+    let voter_count = 2 * (ids.len() as u64 - 1);
+    let (mut cluster, backup) = back_up_with_learners(voter_count, voter_count + 1).await;
+    cluster.start_all(1..=voter_count).await;
+    cluster.write(3).await;
+    for id in 1..=voter_count {
+        cluster.kill(id).await;
+    }
+    for &id in ids {
+        cluster.get_replica(id).config.lost_replicas = to_replica_ids(1..=voter_count / 2);
+    }
+    (cluster, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn intact_voters_promote_a_learner_and_keep_their_entries() {
+    for ids in [&[2, 3][..], &[3, 2], &[3, 4, 5], &[5, 4, 3]] {
+        let learner = *ids.iter().max().unwrap();
+        for is_restored in [false, true] {
+            for schedule in iter_start_schedules() {
+                let (mut cluster, backup) = lose_half_of_voters(ids).await;
+                cluster.lock_machine(learner).snapshot = is_restored.then_some(backup);
+                ids.iter().for_each(|&id| cluster.allow_lost_majority(id));
+                check_promotion(&mut cluster, ids, learner, schedule).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn promotion_of_a_learner_needs_the_permission_of_every_remaining_replica() {
+    for ids in [[2, 3], [3, 2]] {
+        let (mut cluster, _) = lose_half_of_voters(&ids).await;
+        cluster.start_all(ids).await;
+        for id in ids {
+            cluster.check_no_commit().await;
+            let blocker = cluster.get_status(id).rejoin_blocker.unwrap();
+            assert!(blocker.contains("replicas [3] do not vote yet"), "{blocker}");
+            assert_eq!(compute_epoch(cluster.get_status(id).term), 0);
+            restart_with_permission(&mut cluster, [id]).await;
+        }
+        cluster.write(1).await;
+        cluster.check_convergence().await;
     }
 }
 

@@ -2,15 +2,16 @@
 //!
 //! A call and its reply are one step, but a candidate's grants and a leader's matched indexes
 //! outlive the replier's disk, as replies in transit do. A poll reads one peer per step. Snapshots
-//! and membership changes are not modelled.
+//! are not modelled, and the only membership change is that of [`Cluster::lose_half_of_voters`].
 //!
 //! One replica can have two processes. Each step involves the one in [`Cluster::replicas`], and
 //! [`Step::SwapProcesses`] exchanges it with the other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_coordinator::{
     generations::Generations,
+    promotion::{PromotionStep, plan_promotion},
     rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report, compute_epoch},
 };
 use kairn_protocol::ReplicaId;
@@ -73,6 +74,9 @@ pub enum Step {
     ReceiveFloors(usize),
     CopyEntry(usize),
     AbortCopy(usize),
+    /// Polls the peers for [`Self::Promote`], which may run after they have changed.
+    PollForPromotion(usize),
+    Promote(usize),
 }
 
 /// The ballot of each entry.
@@ -95,6 +99,8 @@ pub struct Recovery {
     /// The entry that a leader appended for this process, and whether that leader committed it.
     pub requested_entry: Option<(LogId, bool)>,
     pub copy_source: Option<usize>,
+    /// Raft stays stopped until [`plan_promotion`] lets it start.
+    pub is_promotion_pending: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -106,7 +112,7 @@ pub struct Replica {
     /// `None` until a replica has had two processes, before which it refuses no message.
     generations: Option<Box<Generations>>,
     is_stopped: bool,
-    /// Only [`Cluster::lose_majority`] sets it.
+    /// Only an initial state sets it.
     has_lost_disk: bool,
     is_lost_majority_allowed: bool,
     /// `None` once rejoined.
@@ -118,6 +124,8 @@ pub struct Cluster {
     pub replicas: Vec<Replica>,
     pub other_process: Option<Box<(usize, Replica)>>,
     pub restart_count: u8,
+    /// This many of the first replicas are in `lost_replicas`. If any is, the last one begins as a learner.
+    pub lost_count: usize,
     mutation: Option<Mutation>,
     pub committed: Log,
     /// Per replica, the length of the committed log that was committed with its acknowledgement.
@@ -171,9 +179,9 @@ impl Replica {
     }
 
     fn accept_ballot(&mut self, ballot: Ballot) -> bool {
-        let is_copying =
-            self.recovery.as_ref().is_some_and(|recovery| recovery.copy_source.is_some());
-        let is_accepted = self.has_floors() && !is_copying && ballot >= self.vote;
+        let is_raft_stopped = (self.recovery.as_ref())
+            .is_some_and(|it| it.copy_source.is_some() || it.is_promotion_pending);
+        let is_accepted = self.has_floors() && !is_raft_stopped && ballot >= self.vote;
         if is_accepted {
             (self.vote, self.role) = (ballot, Role::Follower);
         }
@@ -190,6 +198,7 @@ impl Cluster {
             replicas,
             other_process: None,
             restart_count: 0,
+            lost_count: 0,
             mutation,
             committed: Log::new(),
             promised_lengths: vec![0; replica_count],
@@ -205,6 +214,46 @@ impl Cluster {
             self.replicas[id].is_lost_majority_allowed = true;
             self.restart(id, if id > 0 { Disk::Empty } else { Disk::Current });
         }
+    }
+
+    /// Commits an entry while the last replica is a learner, and then loses half of the voters for good. The
+    /// other voters restart on `voter_disk`, and all have the permission to lose a majority. If
+    /// `is_learner_promoted`, only the learner has received the entry that promotes it.
+    pub fn lose_half_of_voters(
+        &mut self,
+        voter_disk: Disk,
+        learner_disk: Disk,
+        is_learner_promoted: bool,
+    ) {
+        let learner = self.replicas.len() - 1;
+        (0..=learner).for_each(|id| self.append_entry(id));
+        self.committed = self.replicas[0].log.clone();
+        if is_learner_promoted {
+            self.replicas[learner].vote.term += 1;
+            self.append_entry(learner);
+        }
+        self.lost_count = learner / 2;
+        self.replicas[0].role = Role::Follower;
+        for id in self.list_remaining_ids() {
+            let disk = if id == learner { learner_disk } else { voter_disk };
+            self.replicas[id].has_lost_disk = disk == Disk::Empty;
+            self.replicas[id].is_lost_majority_allowed = true;
+            self.restart(id, disk);
+        }
+    }
+
+    pub fn list_remaining_ids(&self) -> std::ops::Range<usize> {
+        self.lost_count..self.replicas.len()
+    }
+
+    fn list_lost_replicas(&self) -> BTreeSet<ReplicaId> {
+        (0..self.lost_count).map(to_replica_id).collect()
+    }
+
+    /// Returns whether the log of `id` has a learner, and so no majority of its voters remains. The first entry
+    /// of a later ballot is the promotion.
+    pub fn has_learner(&self, id: usize) -> bool {
+        self.lost_count > 0 && self.replicas[id].log.iter().all(|ballot| *ballot <= FIRST_BALLOT)
     }
 
     /// Returns the latest history epoch in which a leader has appended an entry that some log has.
@@ -225,7 +274,7 @@ impl Cluster {
     }
 
     pub fn iter_peers(&self, id: usize) -> impl Iterator<Item = usize> + use<> {
-        (0..self.replicas.len()).filter(move |&peer| peer != id)
+        self.list_remaining_ids().filter(move |&peer| peer != id)
     }
 
     /// Returns whether every rejoined replica holds the committed entries that it acknowledged.
@@ -236,7 +285,7 @@ impl Cluster {
     }
 
     pub fn is_committed_log_stored(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.log.starts_with(&self.committed))
+        self.replicas[self.lost_count..].iter().any(|it| it.log.starts_with(&self.committed))
     }
 
     pub fn execute(&mut self, step: Step) {
@@ -265,7 +314,7 @@ impl Cluster {
             }
             Step::RestartAll => {
                 self.restart_count += 1;
-                (0..self.replicas.len()).for_each(|id| self.restart(id, Disk::Current));
+                self.list_remaining_ids().for_each(|id| self.restart(id, Disk::Current));
             }
             Step::Poll { id, peer } => self.poll(id, peer),
             Step::RequestFloors { id, leader } => {
@@ -288,6 +337,10 @@ impl Cluster {
             }
             Step::CopyEntry(id) => self.copy_entry(id),
             Step::AbortCopy(id) => self.get_recovery(id).copy_source = None,
+            Step::PollForPromotion(id) => {
+                self.get_recovery(id).reports = self.build_peer_reports(id)
+            }
+            Step::Promote(id) => self.promote_learner(id),
         }
         (0..self.replicas.len()).for_each(|id| self.check_log_floor(id));
     }
@@ -426,6 +479,7 @@ impl Cluster {
         let mut rejoin = Rejoin::new(RejoinConfig {
             replica_id: to_replica_id(id),
             genesis_voters: (0..self.replicas.len()).map(to_replica_id).collect(),
+            lost_replicas: self.list_lost_replicas(),
             ..RejoinConfig::default()
         });
         let replica = &mut self.replicas[id];
@@ -445,8 +499,13 @@ impl Cluster {
         }
         replica.role = Role::Follower;
         replica.incarnation += 1;
-        let recovery =
-            Recovery { rejoin, reports: BTreeMap::new(), requested_entry: None, copy_source: None };
+        let recovery = Recovery {
+            rejoin,
+            reports: BTreeMap::new(),
+            requested_entry: None,
+            copy_source: None,
+            is_promotion_pending: false,
+        };
         let is_trusted = self.mutation == Some(Mutation::TrustLocalRecord)
             && matches!(disk, Disk::Current | Disk::Old);
         replica.recovery = (!is_trusted).then(|| Box::new(recovery));
@@ -457,11 +516,15 @@ impl Cluster {
         let replica = &self.replicas[id];
         let supporters =
             self.replicas.iter().filter(|peer| peer.has_floors() && peer.vote <= replica.vote);
+        let mut voters: BTreeSet<_> = (0..self.replicas.len()).map(to_replica_id).collect();
+        let has_membership = self.lost_count > 0 && !replica.log.is_empty();
+        let learner = (has_membership && self.has_learner(id)).then(|| voters.pop_last().unwrap());
         Report {
             incarnation: replica.incarnation.into(),
             vote: replica.vote,
             last_log_id: replica.get_last_log_id(),
-            voter_sets: Vec::new(),
+            voter_sets: has_membership.then_some(voters).into_iter().collect(),
+            learners: learner.into_iter().collect(),
             has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
             is_active_leader: matches!(replica.role, Role::Leader(_))
@@ -469,14 +532,38 @@ impl Cluster {
         }
     }
 
+    fn build_peer_reports(&self, id: usize) -> BTreeMap<ReplicaId, Report> {
+        self.iter_peers(id).map(|peer| (to_replica_id(peer), self.build_report(peer))).collect()
+    }
+
+    fn promote_learner(&mut self, id: usize) {
+        let reports = std::mem::take(&mut self.get_recovery(id).reports);
+        let Some(vote) = reports.values().map(|report| report.vote).max() else { return };
+        self.replicas[id].vote = self.replicas[id].vote.max(vote);
+        let own_report = self.build_report(id);
+        if self.get_recovery(id).rejoin.reaches_log_floor(own_report.last_log_id) {
+            match plan_promotion(
+                to_replica_id(id),
+                &own_report,
+                &reports,
+                &self.list_lost_replicas(),
+            ) {
+                PromotionStep::StartRaft => {}
+                PromotionStep::WaitFor(_) => return,
+                PromotionStep::Append { ballot, .. } => {
+                    self.replicas[id].vote = ballot;
+                    self.append_entry(id);
+                }
+            }
+        }
+        self.get_recovery(id).is_promotion_pending = false;
+    }
+
     /// Reads `peer` for the second of two polls. The first poll contributes only incarnations, so
     /// reading it all at once, just before the second, allows every outcome that it can have.
     fn poll(&mut self, id: usize, peer: usize) {
         let own_report = self.build_report(id);
-        let mut current: BTreeMap<_, _> = self
-            .iter_peers(id)
-            .map(|peer| (to_replica_id(peer), self.build_report(peer)))
-            .collect();
+        let mut current = self.build_peer_reports(id);
         let (peer_count, mutation, had_floors) =
             (current.len(), self.mutation, self.replicas[id].has_floors());
         let recovery = self.get_recovery(id);
@@ -512,6 +599,8 @@ impl Cluster {
         // The replica raises its vote only while Raft is stopped.
         if !had_floors || copy_source.is_some() || outcome.must_write_genesis {
             self.persist_vote_floor(id);
+            let has_accepted_loss = self.get_recovery(id).rejoin.has_accepted_loss();
+            self.get_recovery(id).is_promotion_pending = has_accepted_loss && self.lost_count > 0;
         }
         if outcome.must_write_genesis {
             self.replicas[id].log = Replica::new().log;
@@ -546,7 +635,9 @@ impl Cluster {
     fn check_log_floor(&mut self, id: usize) {
         let replica = &mut self.replicas[id];
         let is_floor_ignored = self.mutation == Some(Mutation::NoLogFloor) && replica.has_floors();
-        let Some(recovery) = &mut replica.recovery else { return };
+        let Some(recovery) = replica.recovery.as_mut().filter(|it| !it.is_promotion_pending) else {
+            return;
+        };
         recovery.rejoin.handle_flush(get_last_log_id(&replica.log));
         if recovery.rejoin.is_rejoined() || is_floor_ignored {
             replica.recovery = None;

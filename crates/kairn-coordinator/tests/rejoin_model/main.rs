@@ -26,6 +26,8 @@ struct RejoinModel {
     disks: &'static [Disk],
     /// The initial state is that of [`Cluster::lose_majority`].
     has_lost_majority: bool,
+    /// With `has_lost_majority`, the initial states are those of [`Cluster::lose_half_of_voters`] instead.
+    has_learner: bool,
     mutation: Option<Mutation>,
 }
 
@@ -37,6 +39,7 @@ const ONE_RESTART: RejoinModel = RejoinModel {
     has_two_processes: false,
     disks: &[Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty],
     has_lost_majority: false,
+    has_learner: false,
     mutation: None,
 };
 const TWO_RESTARTS: RejoinModel =
@@ -51,6 +54,13 @@ const LOST_MAJORITY: RejoinModel = RejoinModel {
     has_lost_majority: true,
     ..ONE_RESTART
 };
+const LEARNER: RejoinModel = RejoinModel {
+    max_term: 3,
+    max_log_length: 3,
+    max_restart_count: 2,
+    has_learner: true,
+    ..LOST_MAJORITY
+};
 
 impl Model for RejoinModel {
     type State = Cluster;
@@ -58,6 +68,24 @@ impl Model for RejoinModel {
 
     fn init_states(&self) -> Vec<Cluster> {
         let mut cluster = Cluster::new(self.replica_count, self.mutation);
+        if self.has_learner {
+            let cases = [
+                (Disk::Current, Disk::Empty, false),
+                (Disk::Current, Disk::Old, false),
+                (Disk::Current, Disk::Rehearsed, false),
+                (Disk::Current, Disk::Current, false),
+                (Disk::Current, Disk::Current, true),
+                (Disk::Old, Disk::Current, false),
+                (Disk::Old, Disk::Current, true),
+                (Disk::Empty, Disk::Current, false),
+            ];
+            let create_state = |(voter_disk, learner_disk, is_learner_promoted)| {
+                let mut cluster = cluster.clone();
+                cluster.lose_half_of_voters(voter_disk, learner_disk, is_learner_promoted);
+                cluster
+            };
+            return cases.map(create_state).into();
+        }
         if self.has_lost_majority {
             cluster.lose_majority();
         }
@@ -73,7 +101,7 @@ impl Model for RejoinModel {
         let restart = if self.has_two_processes { Step::Duplicate } else { Step::Restart };
         steps.extend((may_restart && !self.has_two_processes).then_some(Step::RestartAll));
         steps.extend(cluster.other_process.is_some().then_some(Step::SwapProcesses));
-        for (id, replica) in cluster.replicas.iter().enumerate() {
+        for (id, replica) in cluster.replicas.iter().enumerate().skip(cluster.lost_count) {
             let peers = || cluster.iter_peers(id);
             // A second such disk would be a lost majority.
             let is_allowed = |disk: &&Disk| **disk != Disk::Rehearsed || cluster.restart_count == 0;
@@ -84,6 +112,7 @@ impl Model for RejoinModel {
                 (Role::Leader(_), _) => {
                     steps.extend(peers().map(|peer| Step::Replicate { leader: id, peer }))
                 }
+                (_, None) if cluster.has_learner(id) => {}
                 (role, None) => {
                     let first_term = Ballot::from_epoch(compute_epoch(replica.vote.term)).term;
                     let may_campaign = replica.vote.term < first_term + self.max_term;
@@ -93,6 +122,9 @@ impl Model for RejoinModel {
                 }
                 (_, Some(recovery)) if recovery.copy_source.is_some() => {
                     steps.extend([Step::CopyEntry(id), Step::AbortCopy(id)]);
+                }
+                (_, Some(recovery)) if recovery.is_promotion_pending => {
+                    steps.extend([Step::PollForPromotion(id), Step::Promote(id)]);
                 }
                 (_, Some(recovery)) => {
                     steps.extend(peers().map(|peer| Step::Poll { id, peer }));
@@ -128,7 +160,7 @@ impl Model for RejoinModel {
             Property::always(PROGRESS, |model: &Self, cluster: &Cluster| {
                 let mut cluster = cluster.clone();
                 // A recovery from a lost majority needs no operator before it has had a leader.
-                if !model.has_lost_majority || cluster.get_log_epoch() > 0 {
+                if !model.has_lost_majority || (cluster.get_log_epoch() > 0 && !model.has_learner) {
                     cluster.remove_rival_disks();
                 }
                 can_commit(cluster)
@@ -143,10 +175,12 @@ impl Model for RejoinModel {
 
 /// Runs one fair schedule without faults, and returns whether it commits a new entry.
 fn can_commit(mut cluster: Cluster) -> bool {
-    let (ids, committed_length) = (0..cluster.replicas.len(), cluster.committed.len());
+    let (ids, committed_length) = (cluster.list_remaining_ids(), cluster.committed.len());
     for _ in 0..4 {
         ids.clone().for_each(|id| advance_recovery(&mut cluster, id));
-        let rejoined = ids.clone().filter(|&id| cluster.replicas[id].recovery.is_none());
+        let rejoined = ids
+            .clone()
+            .filter(|&id| cluster.replicas[id].recovery.is_none() && !cluster.has_learner(id));
         let Some(id) = rejoined.max_by_key(|&id| cluster.replicas[id].get_last_log_id()) else {
             continue;
         };
@@ -178,13 +212,20 @@ fn advance_recovery(cluster: &mut Cluster, id: usize) {
     let is_copying = |cluster: &Cluster| {
         cluster.replicas[id].recovery.as_ref().map(|recovery| recovery.copy_source.is_some())
     };
+    let is_promotion_pending = |cluster: &Cluster| {
+        cluster.replicas[id].recovery.as_ref().is_some_and(|it| it.is_promotion_pending)
+    };
     for peer in cluster.iter_peers(id) {
-        if is_copying(cluster) == Some(false) {
+        if is_copying(cluster) == Some(false) && !is_promotion_pending(cluster) {
             cluster.execute(Step::Poll { id, peer });
         }
         while is_copying(cluster) == Some(true) {
             cluster.execute(Step::CopyEntry(id));
         }
+    }
+    if is_promotion_pending(cluster) {
+        cluster.execute(Step::PollForPromotion(id));
+        cluster.execute(Step::Promote(id));
     }
 }
 
@@ -300,6 +341,15 @@ fn recovery_from_a_lost_majority_is_not_taken_for_a_rehearsal() {
         max_restart_count: 3,
         ..LOST_MAJORITY
     };
+    let checker = model.checker().target_state_count(100_000);
+    checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
+}
+
+#[test]
+fn learner_replaces_a_lost_voter_without_the_loss_of_a_remaining_entry() {
+    check_exhaustively(LEARNER);
+    let model =
+        RejoinModel { replica_count: 5, max_log_length: 5, max_restart_count: 3, ..LEARNER };
     let checker = model.checker().target_state_count(100_000);
     checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
 }
