@@ -1,4 +1,6 @@
-"""All replicas start after a restore on other machines, while one old machine waits."""
+"""Replicas start after a restore on other machines, while one old machine waits."""
+
+import time
 
 import pytest
 
@@ -26,3 +28,24 @@ def test_waiting_old_machine_does_not_block_a_start_of_all_replicas(network, is_
     network.start_nodes(*restored)
     network.register_address(3, restored[2])
     network.wait_for_replicas(3, RECOVERY_TIMEOUT_SECONDS)
+
+
+def test_waiting_old_machine_does_not_block_the_restart_of_one_replica(network):
+    network.register_address(3, "replicas/3")
+    network.wait_for_snapshots()
+    network.run_command("backup", "backup")
+    network.kill_nodes()
+    first, _, third = network.restore_on_other_ports("backup")
+    for node in (first, third):
+        network.set_option(node, "lost_replicas", "[2]")
+    network.start_nodes(first, third)
+    network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)
+    # Replica 1 polls its peers' health twice a second, and reports the result nowhere.
+    time.sleep(2)
+
+    log_length = len(network.read_log(first))
+    network.start_nodes("replicas/3")
+    network.crash_nodes(third)
+    network.wait_for_log(first, "the replica answers at another address", log_length)
+    network.start_nodes(third)
+    network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)

@@ -41,8 +41,9 @@ fn has_rejoined(health: &PeerHealth) -> bool {
 #[derive(Clone, Copy)]
 enum Search {
     Any,
+    /// One that has rejoined, or a rejoining one at [`Entry::rejoined_address`].
     Rejoined,
-    /// Also a rejoining one at the address of the network file.
+    /// One that has rejoined, or a rejoining one at the address of the network file.
     RejoinedOrConfigured,
 }
 
@@ -74,12 +75,15 @@ struct Entry {
     address: String,
     /// The ledger's address, or else the first one known.
     registered_address: String,
+    /// Where the replica last answered as one that has rejoined, unless the ledger has moved it since.
+    /// While it restarts there, a search may change to its old machine.
+    rejoined_address: Option<String>,
 }
 
 impl Entry {
     fn new(replica: &ReplicaInfo, source: KeySource) -> Self {
         let (key, address) = (replica.key, replica.address.clone());
-        Self { key, source, registered_address: address.clone(), address }
+        Self { key, source, registered_address: address.clone(), address, rejoined_address: None }
     }
 }
 
@@ -155,6 +159,7 @@ impl PeerTable {
                 entry.source = KeySource::Ledger;
                 if !["", &entry.registered_address].contains(&&*replica.address) {
                     entry.registered_address.clone_from(&replica.address);
+                    entry.rejoined_address = None;
                     if !is_replay {
                         entry.address = replica.address;
                     }
@@ -197,6 +202,11 @@ impl PeerTable {
     /// new replicas from the peers that have not missed the beginning of `epoch`.
     pub fn record_health(&self, reports: Vec<PeerHealth>, epoch: HistoryEpochId) {
         let mut state = self.state.write();
+        for report in reports.iter().filter(|report| has_rejoined(report)) {
+            if let Some(entry) = state.replicas.get_mut(&report.status.replica) {
+                entry.rejoined_address = Some(entry.address.clone());
+            }
+        }
         if !state.is_directory_current {
             let sources = reports.iter().filter(|report| report.get_epoch() >= epoch);
             for replica in sources.flat_map(|it| &it.replicas).filter(|it| !it.address.is_empty()) {
@@ -235,7 +245,8 @@ impl PeerTable {
     }
 
     /// Looks at the other addresses of each peer that did not answer the last poll as one that has rejoined.
-    /// A rejoining process is left only for one that has rejoined, or for the current directory's address.
+    /// A rejoining process is left only for one that has rejoined, for the address at which one last had, or
+    /// for the current directory's address.
     /// If it `is_blocking` Rejoin, it may be on an old machine that cannot reach this one, so the network
     /// file's address is tried too.
     pub async fn locate_missing_peers(&self, is_blocking: impl Fn(ReplicaId) -> bool) {
@@ -273,20 +284,28 @@ impl PeerTable {
             let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;
             let is_configured =
                 self.configured.iter().any(|it| it.id == id && it.address == address);
+            let has_rejoined_there = (self.state.read().replicas.get(&id))
+                .is_some_and(|entry| entry.rejoined_address.as_ref() == Some(&address));
             let is_accepted = match search {
                 Search::Any => true,
-                Search::Rejoined => has_rejoined(&health),
+                Search::Rejoined => has_rejoined(&health) || has_rejoined_there,
                 Search::RejoinedOrConfigured => has_rejoined(&health) || is_configured,
             };
-            (health.status.replica == id && is_accepted).then_some(address)
+            (health.status.replica == id && is_accepted).then_some((address, has_rejoined(&health)))
         };
         let probes: FuturesUnordered<_> =
             self.list_other_endpoints(id).into_iter().map(probe).collect();
-        if let Some(address) = probes.filter_map(future::ready).next().await
+        if let Some((address, is_rejoined)) = probes.filter_map(future::ready).next().await
             && self.list_other_endpoints(id).iter().any(|endpoint| endpoint.address == address)
         {
             tracing::info!(replica = %id, address, "the replica answers at another address");
-            self.state.write().replicas.entry(id).and_modify(|entry| entry.address = address);
+            self.state.write().replicas.entry(id).and_modify(|entry| {
+                // Otherwise the next search would undo this one.
+                if is_rejoined || matches!(search, Search::RejoinedOrConfigured) {
+                    entry.rejoined_address = is_rejoined.then(|| address.clone());
+                }
+                entry.address = address;
+            });
         }
     }
 
