@@ -1,0 +1,94 @@
+"""A conflicting row waits in a node's outbox while another node of the member releases its trade."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from known_issue import check_promise, mark_known_issue
+from msgspec.structs import replace
+from running_network import shift_ports
+
+import kairn
+
+SECOND_NODE = "members/second"
+
+
+def copy_node(network, *ignored_names):
+    path = network.get_config_path(SECOND_NODE)
+    source = network.get_config_path(network.buyer_node).parent
+    shutil.copytree(source, path.parent, ignore=shutil.ignore_patterns(*ignored_names))
+    path.write_text(shift_ports(path.read_text()))
+
+
+def queue_conflict_and_crash(network):
+    """Return the seller's trade. The buyer's stopped node has an unsent row with other terms."""
+    network.run_command("operator", "pause")
+    trade = network.create_trade("T0")
+    with network.connect_member(network.seller) as seller:
+        seller.submit_trade(trade)
+    network.crash_nodes(*network.replicas)
+    assert network.queue_trade(replace(trade, amount=99)) == "queued"
+    network.crash_nodes(network.buyer_node)
+    network.start_nodes(*network.replicas, SECOND_NODE)
+    network.wait_for_member("second")
+    return trade
+
+
+def start_first_node(network):
+    network.start_nodes(network.buyer_node)
+    network.wait_for_member(network.buyer)
+
+
+def get_hold_state(network, trade):
+    with network.connect_buyer() as first:
+        # The answer to this row follows the answer to each row in the outbox.
+        first.submit_trade(replace(trade, trade_id="LAST"))
+        first.get_projection()
+        return first.get_trade(trade.trade_id).pending.is_held
+
+
+@pytest.mark.parametrize(
+    "is_concurrent", [pytest.param(True, marks=mark_known_issue("F250", is_race=True)), False]
+)
+def test_failback_undoes_no_concurrent_release(network, is_concurrent):
+    copy_node(network, "data*")
+    network.set_option(SECOND_NODE, "standby", "true")
+    trade = queue_conflict_and_crash(network)
+    network.run_command("promote", "--as", "second")
+    start_first_node(network)
+    with network.connect_buyer() as first, network.connect_member("second") as second:
+
+        def promote_first(delay_seconds):
+            time.sleep(delay_seconds)
+            return first.promote_node()
+
+        # Each attempt starts the promotion 0.25 ms earlier, until it precedes the release.
+        for offset_seconds in [it / 4000 for it in range(-20, 400)] if is_concurrent else [-1]:
+            second.hold_trade(trade.trade_id, trade.trade_date)
+            with ThreadPoolExecutor(2) as executor:
+                promotion = executor.submit(promote_first, max(-offset_seconds, 0))
+                time.sleep(max(offset_seconds, 0))
+                release = executor.submit(second.release_trade, trade.trade_id, trade.trade_date)
+            if promotion.exception() is None:
+                is_undone = release.exception() is None and get_hold_state(network, trade)
+                check_promise(not is_undone, "the failback held a trade after its release")
+                return
+            assert isinstance(promotion.exception(), kairn.ApiError)
+            assert promotion.exception().code == "conflicts_with_release"
+
+
+@pytest.mark.parametrize("is_copy", [pytest.param(True, marks=mark_known_issue("F251")), False])
+def test_returning_node_undoes_no_release_of_its_replacement(network, is_copy):
+    network.stop_node(network.buyer_node)
+    copy_node(network, *([] if is_copy else ["data*"]))
+    start_first_node(network)
+    trade = queue_conflict_and_crash(network)
+    for action in ("hold", "release"):
+        network.run_command(action, trade.trade_id, "--as", "second")
+    network.stop_node(SECOND_NODE)
+    start_first_node(network)
+    with network.connect_buyer() as first:
+        is_active = first.get_status().role == "active"
+    is_undone = is_active and get_hold_state(network, trade)
+    check_promise(not is_undone, "the start of the first node held a trade after its release")
