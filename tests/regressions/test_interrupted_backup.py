@@ -20,6 +20,7 @@ def test_chunks_of_an_abandoned_history_do_not_block_later_backups(network):
     network.run_command("operator", "resume")
     network.wait_for_batches(3)
     network.run_command("backup", "backup")
+    assert len(list(history.glob("*.chunk"))) <= last_batch
 
     network.kill_nodes()
     set_snapshot_interval(network, 4)

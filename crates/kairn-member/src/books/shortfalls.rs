@@ -54,7 +54,8 @@ pub(super) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: A
 pub(super) struct BatchCover {
     pub batch_id: BatchId,
     pub date: TradeDate,
-    /// Whether the batch is known to have had the trades that rolled before it.
+    /// Whether the batch had the trades that rolled before it. After a restart that is assumed, because
+    /// only a batch that overlapped the previous one can lack them.
     pub has_backlog: bool,
     /// The net of the trades that settled.
     settled: Vec<Position>,
@@ -79,7 +80,7 @@ impl BatchCover {
         Self {
             batch_id,
             date,
-            has_backlog: batch.is_some_and(|it| {
+            has_backlog: batch.is_none_or(|it| {
                 it.account.is_some() || it.call.carried.is_some() || !it.call.retried.is_empty()
             }),
             settled,

@@ -8,6 +8,7 @@ use kairn_api::Channel;
 use kairn_consensus::{LogRecord, MAX_PAYLOAD_BYTES};
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Digest, Genesis, LogIndex, decode, encode};
+use kairn_storage::Chunk;
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -114,6 +115,9 @@ pub async fn create_backup(
     };
     let copy = plan.copy_and_verify(&source, directory, &mut on_progress).await?;
     backup.write_manifest(&BackupManifest { offer, log_pages, summary: copy.summary.clone() })?;
+    // Only an interrupted run leaves later chunks, and a restore may have abandoned their history.
+    let last_chunk = copy.last_chunk.max(last_protected_batch);
+    Chunk::remove_after(environment, &directory.join("history"), last_chunk)?;
     copy.store.remove_unused_files()?;
     Ok((copy.summary, source.received_bytes.get()))
 }

@@ -46,6 +46,8 @@ pub(super) struct VerifiedCopy {
     pub store: SnapshotStore,
     /// It is not published.
     pub snapshot: Option<Snapshot>,
+    /// The snapshot's batch. The copy needs no later chunk.
+    pub last_chunk: BatchId,
     pub summary: BackupSummary,
 }
 
@@ -117,7 +119,7 @@ impl<'a> CopyPlan<'a> {
             settled_digest: chain.digest,
             accepted_trade_count: state.admission.accepted_trade_count(),
         };
-        Ok(VerifiedCopy { store, snapshot, summary })
+        Ok(VerifiedCopy { store, snapshot, last_chunk: snapshot_end.0.batch_id, summary })
     }
 
     /// Follows the digests back from `snapshot_end`, a chain and its log index, so that each chunk is

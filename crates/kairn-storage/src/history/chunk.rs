@@ -164,6 +164,20 @@ impl Chunk {
         list_batches(environment, directory, "chunk")
     }
 
+    /// Removes the chunks after `last_batch` from `directory`, which must not be a replica's.
+    pub fn remove_after(
+        environment: &Environment,
+        directory: &Path,
+        last_batch: BatchId,
+    ) -> Result<()> {
+        for batch_id in
+            Self::list(environment, directory)?.into_iter().filter(|it| *it > last_batch)
+        {
+            environment.file_system.remove_file(&get_chunk_path(directory, batch_id))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn load(file: ImmutableFile, batch_id: BatchId) -> Result<Self> {
         let header = ChunkHeader::read(&file, batch_id)?;
         let index = file.read_bytes(header.index_offset, usize::MAX)?;
