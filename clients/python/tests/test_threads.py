@@ -42,3 +42,10 @@ def test_forked_process_does_not_use_the_connection_of_its_parent(buyer, monkeyp
     assert child.exitcode == 0
     assert addresses.get() != addresses.get()
     assert buyer.get_status().bic == "KAAADEFF"
+
+
+def test_shared_request_is_answered_before_a_short_timeout(proxy):
+    proxy.faults.append((200, {"results": []}))
+    with proxy.connect(timeout_seconds=3) as client:
+        client._submit_combined([], is_shared=True, holds_conflicts=None)
+    assert proxy.request_paths[-1] == "/v1/trades?timeout_ms=1500"

@@ -219,7 +219,8 @@ class MemberClient:
     ) -> tuple[list[TradeResult], OrderToken]:
         """A shared request has a short timeout, so that a queued trade blocks no other caller."""
         order = OrderToken(is_renewable=True)
-        timeout_ms = SHARED_TIMEOUT_MS if is_shared else None
+        shared_timeout_ms = int(min(SHARED_TIMEOUT_MS, self._timeout_seconds * 1000 / 2))
+        timeout_ms = shared_timeout_ms if is_shared else None
         results = self._send_trades(
             trades, holds_conflicts, order, self._timeout_seconds, timeout_ms
         )

@@ -68,9 +68,7 @@ impl Books {
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
         }
-        if let Some(cover) = verified.cover {
-            self.last_cover = Some(cover.into());
-        }
+        self.last_cover = Some(verified.cover.into());
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);

@@ -64,8 +64,7 @@ pub(super) struct VerifiedBatch {
     pub backlog_nets: BacklogNets,
     /// `None` if those of the previous batch still apply.
     pub shortfalls: Option<Shortfalls>,
-    /// `None` if that of an earlier batch still applies.
-    pub cover: Option<BatchCover>,
+    pub cover: BatchCover,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -147,7 +146,6 @@ impl Books {
         } else {
             is_informative.then(|| (statement.shortfalls.clone(), None))
         };
-        let cover = (shortfalls.is_some() || cover.has_backlog).then_some(cover);
 
         let is_new_day =
             date != self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
