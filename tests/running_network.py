@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import tomllib
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -152,12 +153,19 @@ def network(tmp_path):
 
 @pytest.fixture
 def rules_4_network(tmp_path):
+    with run_earlier_network(tmp_path, 4) as network:
+        yield network
+
+
+@contextmanager
+def run_earlier_network(tmp_path, rules_version):
     """Each replica reads its injected faults from `faults.toml`."""
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={choose_first_port()}")
     for path in tmp_path.rglob("network.toml"):
-        path.write_text(path.read_text().replace("rules_version = 5", "rules_version = 4"))
+        text = path.read_text()
+        path.write_text(text.replace("rules_version = 5", f"rules_version = {rules_version}"))
     for replica in network.replicas:
         with network.get_config_path(replica).open("a") as config:
             config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')

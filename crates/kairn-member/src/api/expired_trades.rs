@@ -150,7 +150,7 @@ async fn find_verdicts(
         let pending =
             FxHashMap::from_iter(pending.map(|it| ((it.trade.trade_date, it.trade.trade_id), it)));
         let verdicts = rows.iter().filter_map(|(index, row)| {
-            Some((*index, decide_row(row, pending.get(&(row.trade_date, row.trade_id))?)?))
+            Some((*index, decide_row(books, row, pending.get(&(row.trade_date, row.trade_id))?)?))
         });
         verdicts.collect()
     };
@@ -158,10 +158,10 @@ async fn find_verdicts(
 }
 
 /// Returns `None` for a match, which only the ledger can record. Without it, the trade cannot settle.
-fn decide_row(row: &NewTrade, pending: &PendingTrade) -> Option<Verdict> {
+fn decide_row(books: &Books, row: &NewTrade, pending: &PendingTrade) -> Option<Verdict> {
     let BookedTrade { number, terms, is_own_submission, .. } = pending.trade;
     if row.terms == terms {
-        return (is_own_submission || !pending.is_unmatched).then_some(Verdict::Repeat(number));
+        return (!books.awaits_own_record(pending)).then_some(Verdict::Repeat(number));
     }
     let can_hold = !is_own_submission && row.terms.counterparty == terms.counterparty;
     Some(Verdict::Conflict(can_hold.then_some(number)))

@@ -2,7 +2,7 @@
 
 use kairn_protocol::{AgreementMode, Instruction, LogIndex, TradeNumber};
 
-use super::{AccountChange, BookedTrade, Books, BooksError, trade_table::MatchState};
+use super::{AccountChange, BookedTrade, Books, BooksError, PendingTrade, trade_table::MatchState};
 
 impl Books {
     /// Changes the state of a pending trade. The trade may be in the checkpoint before `log_index` is,
@@ -95,6 +95,14 @@ impl Books {
     /// Returns a log index before the arrival of every trade that only the policy holds.
     pub(crate) fn find_oldest_policy_hold(&self) -> Option<LogIndex> {
         self.account.extension.policy_holds.values().copied().min()
+    }
+
+    /// Returns whether `pending` cannot settle until the network has taken the member's own record.
+    pub(crate) fn awaits_own_record(&self, pending: &PendingTrade) -> bool {
+        let has_policy_hold =
+            self.account.extension.policy_holds.contains_key(&pending.trade.number);
+        !pending.trade.is_own_submission
+            && (pending.is_unmatched || has_policy_hold && !pending.has_own_record)
     }
 
     /// Returns the trades that only the policy holds, and that no longer need it.
