@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `load_acceptor` (kairn-http) opened the file itself, and not through `load_secret`.
 
-**Fix.** It uses `load_secret`, for the member API, the console and a gateway's monitoring.
+**Fix.** It makes the same check of the mode, for the member API, the console and a gateway's monitoring.
 
 **Cost.** Such a node does not start until the mode is corrected. The changelog has the step.
 

@@ -21,7 +21,7 @@ def test_expired_own_record_is_not_acknowledged(tmp_path, monkeypatch):
             seller.submit_trade(trade)
         with network.connect_buyer() as buyer:
             network.wait_for_check(
-                lambda: check_equal("held", buyer.get_trade("T1").pending.is_held, True)
+                lambda: check_equal("held", [it.is_held for it in buyer.iterate_pending()], [True])
             )
         network.kill_nodes()
         start_with_later_clock(network, monkeypatch, 6, [*network.replicas, network.buyer_node])

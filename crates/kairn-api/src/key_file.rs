@@ -9,14 +9,20 @@ use crate::{
     config_file::{get_parent_directory, write_temporary_file},
 };
 
-/// Reads `path`. It refuses a file that is open to all users; access for a group is the owner's choice.
-pub fn load_secret(path: &Path) -> Result<String, ConfigError> {
+/// Refuses a file that is open to all users; access for a group is the owner's choice.
+pub fn check_secret_mode(path: &Path) -> Result<(), ConfigError> {
     let metadata = fs::metadata(path).map_err(|error| ConfigError::new(path, error))?;
     let mode = metadata.permissions().mode() & 0o777;
     if mode & 0o006 != 0 {
         let cause = format!("mode {mode:03o} gives all users access to a secret; run chmod 600");
         return Err(ConfigError::new(path, cause));
     }
+    Ok(())
+}
+
+/// Reads `path`, if it passes [`check_secret_mode`].
+pub fn load_secret(path: &Path) -> Result<String, ConfigError> {
+    check_secret_mode(path)?;
     let text = fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
     Ok(text.trim().to_owned())
 }

@@ -27,7 +27,9 @@ mod tls_connector;
 pub use channel::{Channel, Connector};
 pub use config_file::{ConfigError, Validate, load_toml, resolve_path, save_toml};
 pub use connections::{ConnectionTable, Slot, get_descriptor_limit, serve_connections};
-pub use key_file::{generate_key_file, load_key, load_secret, save_key, save_secret};
+pub use key_file::{
+    check_secret_mode, generate_key_file, load_key, load_secret, save_key, save_secret,
+};
 pub use key_rotation::RotationFiles;
 pub use member_keyring::{MemberKeyring, PageOpener};
 pub use memory::{MemoryListener, MemoryNetwork};

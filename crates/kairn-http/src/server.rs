@@ -11,7 +11,7 @@ use axum::{
     response::Response,
 };
 use kairn_api::{
-    ConnectionTable, bind_tcp_listener, get_descriptor_limit, load_secret, serve_connections,
+    ConnectionTable, bind_tcp_listener, check_secret_mode, get_descriptor_limit, serve_connections,
 };
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
@@ -83,7 +83,8 @@ impl Server {
 fn load_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let chain =
         CertificateDer::pem_file_iter(&files.certificate_file)?.collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_slice(load_secret(&files.key_file)?.as_bytes())?;
+    check_secret_mode(&files.key_file)?;
+    let key = PrivateKeyDer::from_pem_file(&files.key_file)?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
@@ -142,7 +143,9 @@ mod tests {
             ["api.crt", "api.key"].map(|name| directory.path().join(name));
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         fs::write(&certificate_file, certified.cert.pem()).unwrap();
-        fs::write(&key_file, certified.signing_key.serialize_pem()).unwrap();
+        // An export from PKCS#12 can precede the key with text that is not UTF-8.
+        let key = certified.signing_key.serialize_pem();
+        fs::write(&key_file, [b"friendlyName: M\xfcller\n", key.as_bytes()].concat()).unwrap();
         let files = TlsConfig { certificate_file, key_file };
         let find_error = |mode| {
             fs::set_permissions(&files.key_file, fs::Permissions::from_mode(mode)).unwrap();
