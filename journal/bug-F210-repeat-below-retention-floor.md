@@ -24,6 +24,6 @@ Any other row that the ledger rejects for its date is looked up afterwards, whic
 **Cost.** A request with an expired date reads the pending trades up to twice, and waits for the books.
 
 **Limits.** A trade that has settled is outside the window, so its repeat is still rejected ([F239](bug-F239-rejected-repeat-of-settled-trade.md)). So is the match of an unmatched trade, which then cannot settle.
-A row whose date expires while it is queued still has its `trade_rejected` event, and holds nothing until it is repeated ([F240](bug-F240-conflict-expires-while-queued.md)). Programs that use the node's Rust API get the ledger's answer.
+A row whose date expires while it is queued still has its `trade_rejected` event, and the outbox sends its hold ([F240](bug-F240-conflict-expires-while-queued.md)). Programs that use the node's Rust API get the ledger's answer.
 
 **Tests.** `tests/regressions/test_repeat_below_retention_floor.py`.

@@ -1,6 +1,6 @@
 # F240: a conflicting row holds nothing if its date expires while it is queued
 
-Status: open
+Status: fixed
 
 A model testing the core named it as a limit of [F210](bug-F210-repeat-below-retention-floor.md), and another reproduced it on real processes.
 
@@ -9,9 +9,16 @@ The trade is not held, and settles once it has cover (C20). Without the midnight
 
 **Cause.** The ledger rejects every row below the retention floor. The member's API then holds the trade from its books, but only while the request still waits.
 
-**Proposed fix.** In new rules, let a flagged row below the retention floor hold a pending trade for as long as the index has its id.
+**Fix.** The member's stream is the durable record. The outbox keeps each flagged row that the stream shows as rejected for its date (`outbox/expired_conflicts.rs`), and holds by number each pending trade that such a row conflicts with
+(`outbox/known_trades/expired.rs`). A release waits for that, as it does for a queued row. A release that the stream shows under a higher sequence cancels the hold, so a restart or an old disk undoes none.
+The active node stores no checkpoint past a row that it has not handled, and a standby keeps such rows for its promotion. It works under rules 4 too.
 
-**Why it is open.** That changes a ledger result, the auditor and the books, and covers only about two more days. A hold that the outbox sends after the rejection needs a durable record of its own, and a position in the order of requests that
-survives a restart, or it undoes a later release. Neither was built.
+**Rejected.** A hold in the ledger: it changes a result, the auditor and the books, and covers only the two days for which the index still has the id.
+Keeping the group open until its hold: a fence or a restart would send the rejected rows again, and a future date could then be accepted.
 
-**Test.** `test_queued_conflict_holds_its_trade` in `tests/known_issues` is expected to fail.
+**Cost.** One search of the pending trades after such a rejection, at most every 200 ms. A checkpoint can wait 1 s for it. If the request still waits, the API sends a second hold.
+
+**Limits.** The hold follows the rejection by a round trip, and funding can select the trade meanwhile, as it can while the row is queued. A standby forgets the row if it restarts from a later checkpoint,
+which matters only if the active node failed between the rejection and its hold. A node that reads an old rejection again also holds a conflicting trade that was accepted after it.
+
+**Tests.** `tests/regressions/test_conflict_expires_while_queued.py`. No test covers the checkpoint's wait or the standby.

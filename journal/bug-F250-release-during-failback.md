@@ -13,4 +13,7 @@ By the code, a node that crashes between `store_role` and its claim also becomes
 
 **Proposed fix.** After the claim, wait for the books to reach `claim_index` and check again, before the outbox signs an inherited row. Or make the claim conditional on the member's sequence at the check, so that the ledger rejects it after a later command.
 
+**Why it is open.** Both proposals were checked against the code, and neither was built. A check after the claim comes when the other node is already superseded: failing then leaves the member without an active node,
+and going on without the row's flag lets a disputed trade settle ([F181](bug-F181-earlier-release-strips-later-conflict.md)). A conditional claim is a new ledger command, and a busy active node would make it fail at each attempt. The member can release the trade again.
+
 **Test.** `test_failback_undoes_no_concurrent_release` in `tests/known_issues` is expected to fail.

@@ -12,4 +12,7 @@ It showed in each run. If the replacement starts on an empty directory, the firs
 
 **Proposed fix.** At a start, if the ledger's epoch is later than the last one that this directory claimed (`last_run.rs` has it), run `check_inherited_rows`. If that finds a row, start as superseded, so that `kairn promote --hold-released` decides.
 
+**Why it is open.** The proposal was checked against the code, and not built. The books start only after `RoleManager::start`, so the check would need the node to start inactive and promote itself. The restore of an old disk also finds a later epoch,
+and the check also counts a release from before the row, or an instruction of the counterparty. An ordinary restore could thus leave the member without an active node, which misses its funding calls. The member can release the trade again.
+
 **Test.** `test_returning_node_undoes_no_release_of_its_replacement` in `tests/known_issues` is expected to fail.

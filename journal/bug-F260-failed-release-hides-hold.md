@@ -1,6 +1,6 @@
 # F260: after a failed release, a retry reports no hold although its row holds the trade
 
-Status: open
+Status: fixed
 
 A model testing the fixes of [F147](bug-F147-retried-conflict-undoes-release.md) and [F222](bug-F222-conflict-behind-full-batch.md) found it. It needs no fault. It is minor: the trade only waits, and an event reports the hold.
 
@@ -12,6 +12,8 @@ Under rules 5 it would need a conflicting row that stays queued for 10 s while q
 **Cause.** `wait_for_queued_conflicts` (`kairn-member/src/api/queued_conflicts.rs`) calls `add_release_barriers` before it knows that the release will be signed, and nothing undoes that for the trades that it returns as blocked.
 The retry's token is then stale, and `is_released_since` drops its flag. It becomes a second row, and gets its own answer and not the first copy's.
 
-**Proposed fix.** In `Outbox`'s submission (`outbox/handle.rs`), keep the flag if the flagged row is still unanswered, so that the repeat joins it. Also record a release in `releases` only for the trades that are not blocked, because the first copy may be answered before the retry.
+**Fix.** `Outbox::begin_releases` records a trade's release, and its barrier, only once no row can hold that trade, under the lock that finds this. A release that fails for a queued row leaves nothing behind, so the retry keeps its flag and joins the first copy.
 
-**Test.** `test_retry_reports_its_hold_after_a_failed_release` in `tests/known_issues` is expected to fail.
+**Cost.** While a release waits, the node still takes an older submission for that trade, and the release then waits for that one too.
+
+**Test.** `tests/regressions/test_failed_release.py`.

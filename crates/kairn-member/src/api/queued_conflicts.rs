@@ -29,9 +29,7 @@ pub(super) async fn wait_for_queued_conflicts(
     let (context, deadline) = (node.context(), Instant::now() + ANSWER_TIMEOUT);
     let subjects: FxHashSet<_> = trades.iter().map(|(_, subject)| *subject).collect();
     let position = context.order.get_position(&start, node.node_epoch())?;
-    // A submission that is still in transit is refused from here on.
-    context.outbox.read(|_| context.order.add_release_barriers(subjects.iter().copied(), position));
-    let mut blocked = context.outbox.list_possible_conflicts(&subjects, &FxHashSet::default());
+    let mut blocked = context.outbox.begin_releases(&subjects, &FxHashSet::default(), position);
     if blocked.is_empty() {
         return Ok(blocked);
     }
@@ -50,8 +48,11 @@ pub(super) async fn wait_for_queued_conflicts(
     let (matching, own_subjects) = node.read_books(list_matching).await;
     // A row holds only a trade that the counterparty submitted.
     blocked.retain(|subject| !own_subjects.contains(subject));
+    context
+        .outbox
+        .read(|_| context.order.add_release_barriers(own_subjects.iter().copied(), position));
     loop {
-        blocked = context.outbox.list_possible_conflicts(&blocked, &matching);
+        blocked = context.outbox.begin_releases(&blocked, &matching, position);
         if blocked.is_empty() || Instant::now() >= deadline {
             return Ok(blocked);
         }

@@ -21,7 +21,7 @@ use crate::{
     MemberError,
     disk::Disk,
     metrics::Metrics,
-    request_order::{RequestOrder, RequestStart, TradeSubject},
+    request_order::{Position, RequestOrder, RequestStart, TradeSubject},
 };
 
 /// The longest time for which a record that nobody waits for stays off the disk.
@@ -218,21 +218,24 @@ impl Outbox {
         })
     }
 
-    /// Returns those of `subjects` that a row without an answer may hold. The rows in `matching` conflict
-    /// with no trade.
-    pub fn list_possible_conflicts(
+    /// Returns those of `subjects` that a row may still hold. For the others, it records a release that began
+    /// at `position`, which refuses the submissions in transit. The rows in `matching` conflict with no trade.
+    pub fn begin_releases(
         &self,
         subjects: &FxHashSet<TradeSubject>,
         matching: &FxHashSet<RowId>,
+        position: Position,
     ) -> FxHashSet<TradeSubject> {
         self.read(|state| {
             if state.has_inherited_trades() {
                 return subjects.clone();
             }
-            let rows = state.unanswered.iter_ids().filter(|id| {
+            let rows = state.unanswered.iter_ids().chain(state.expired.iter_rows()).filter(|id| {
                 id.holds_conflicts() && subjects.contains(&id.subject) && !matching.contains(id)
             });
-            rows.map(|id| id.subject).collect()
+            let blocked = rows.map(|id| id.subject).collect();
+            state.order.add_release_barriers(subjects.difference(&blocked).copied(), position);
+            blocked
         })
     }
 

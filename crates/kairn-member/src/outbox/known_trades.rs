@@ -3,6 +3,7 @@
 //! Such a row has the date and id of a pending trade. If it conflicts, that trade must not settle
 //! meanwhile. If it matches, the trade's settlement may be what frees the quota.
 
+mod expired;
 mod matches;
 
 use std::{sync::Arc, time::Duration};
@@ -41,6 +42,7 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
         biased;
         result = handle_refused_rows(context) => result,
         never = matches::prioritise_matches(context) => match never {},
+        never = expired::hold_expired_conflicts(context) => match never {},
         never = defer_refused_groups(context) => match never {},
     }
 }
@@ -132,6 +134,12 @@ fn list_conflicts(rows: &[RowId], trades: &KnownTrades) -> Vec<(RowId, TradeNumb
     conflicts.collect()
 }
 
+fn create_hold_request(context: &Context, trades: Vec<TradeNumber>) -> CommandRequest {
+    let command = Command::Instruct { instruction: Instruction::Hold, trades };
+    let request = CommandRequest::in_epoch(&command, None, Some(context.history_epoch));
+    request.expect("trades has at most MAX_COMMAND_ITEMS")
+}
+
 async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
     for conflicts in conflicts.chunks(MAX_COMMAND_ITEMS) {
         let (reply, receiver) = oneshot::channel();
@@ -142,9 +150,7 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
             if trades.is_empty() {
                 return;
             }
-            let command = Command::Instruct { instruction: Instruction::Hold, trades };
-            let request = CommandRequest::in_epoch(&command, None, Some(context.history_epoch));
-            state.push_request(request.expect("trades has at most MAX_COMMAND_ITEMS"), reply);
+            state.push_request(create_hold_request(context, trades), reply);
             // A row that is signed already would be superseded by the hold, and not report it.
             state.start_fence();
         });

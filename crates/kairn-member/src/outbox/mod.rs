@@ -19,6 +19,7 @@ mod ahead;
 mod answers;
 mod command;
 mod durable_end;
+mod expired_conflicts;
 mod handle;
 mod known_trades;
 mod lanes;
@@ -36,6 +37,7 @@ mod window;
 
 pub(crate) use ahead::withdraw_rows;
 pub(crate) use command::{CommandRequest, Precondition, Signer};
+pub(crate) use expired_conflicts::wait_for_expired_holds;
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};
 pub(crate) use known_trades::handle_known_trades;

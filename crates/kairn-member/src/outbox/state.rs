@@ -18,6 +18,7 @@ use super::{
     acknowledged::{AcknowledgedGroups, get_accepted_batch, has_conflict_hold},
     answers::AnswerTracker,
     command::{Attempt, CommandReply, Effect, OpenCommand, Precondition, Route},
+    expired_conflicts::{ExpiredGroups, OUTSIDE_WINDOW},
     lanes::{Lane, PendingFence},
     queue::{Chunk, TradeQueue, unpack_trades},
     rate_window::RateWindows,
@@ -73,6 +74,7 @@ pub(crate) struct OutboxState {
     pub(super) open: OpenCommands,
     pub(super) acknowledged: AcknowledgedGroups,
     pub(super) answers: AnswerTracker,
+    pub(super) expired: ExpiredGroups,
     /// The answered commands, other than trade groups that hold nothing, that the stream has not shown yet.
     pub(super) unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     /// The output for the disk.
@@ -111,6 +113,7 @@ impl OutboxState {
             open: OpenCommands::new(),
             acknowledged: AcknowledgedGroups::default(),
             answers: AnswerTracker::default(),
+            expired: ExpiredGroups::default(),
             unbooked: BTreeMap::new(),
             records,
             effects: Vec::new(),
@@ -363,6 +366,7 @@ impl OutboxState {
         }
         self.streamed_epoch = self.streamed_epoch.max(NodeEpoch::from_sequence(sequence));
         self.answers.note_recorded(command, outcome);
+        self.expired.note_recorded(command, outcome, self.cursor);
         booked_count
     }
 
@@ -461,8 +465,12 @@ impl OutboxState {
                 continue;
             }
             let (first, repeats) = self.unanswered.remove_row(id);
+            let get_arrival = || first.iter().chain(&repeats).map(|it| it.get_arrival()).max();
+            if ack == Some(OUTSIDE_WINDOW) && open.holds_conflicts {
+                self.expired.note_answer(open.stored.command.sequence, id, get_arrival());
+            }
             if ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))
-                && let Some(arrival) = first.iter().chain(&repeats).map(|it| it.get_arrival()).max()
+                && let Some(arrival) = get_arrival()
             {
                 // It fails only if the trade has a later change already.
                 let hold = Change::from_instruction(id.subject, Instruction::Hold);

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import httpx
 import pytest
-from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 from running_network import KAIRN, Network, choose_first_port
 from submission_proxy import start_proxy
@@ -25,7 +24,7 @@ def submit_through_proxy(network, trade, handle_first_attempt):
             proxy.shutdown()
 
 
-@pytest.mark.parametrize("has_release", [pytest.param(True, marks=mark_known_issue("F260")), False])
+@pytest.mark.parametrize("has_release", [True, False])
 def test_retry_reports_its_hold_after_a_failed_release(tmp_path, has_release):
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=1", "--members=2", "--batch-interval-ms=500"]
@@ -57,4 +56,4 @@ def test_retry_reports_its_hold_after_a_failed_release(tmp_path, has_release):
             assert buyer.get_trade("T0").pending.is_held_for_conflict
     finally:
         network.kill_nodes()
-    check_promise(result.is_counterparty_trade_held, f"the trade is held, but got {result}")
+    assert result.is_counterparty_trade_held, f"the trade is held, but got {result}"

@@ -1,0 +1,113 @@
+//! Keeps the flagged rows that the ledger rejected for their date, until their conflicts are held.
+//!
+//! The ledger compares such a row with no trade, although a pending trade with its id can still settle.
+//! The rows come from the member's stream, so a restarted node and a standby find them too.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kairn_protocol::{
+    Command, Instruction, LogIndex, Outcome, Receipt, SignedCommand, TradeAck, TradeNumber,
+    TradeRejection,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, sleep};
+
+use super::{RowId, queue::unpack_trades};
+use crate::{
+    context::Context,
+    request_order::{Position, TradeSubject},
+};
+
+pub(super) const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
+const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct ExpiredGroup {
+    pub rows: Vec<RowId>,
+    /// When the last request with each row arrived at this process.
+    pub arrivals: FxHashMap<TradeSubject, Position>,
+    /// The trades that the member has released under a higher sequence.
+    pub released: FxHashSet<TradeNumber>,
+    /// A log index before the group's event, once the stream has shown that.
+    previous_cursor: Option<LogIndex>,
+}
+
+/// The groups by sequence.
+#[derive(Default)]
+pub(super) struct ExpiredGroups(pub BTreeMap<u64, ExpiredGroup>);
+
+impl ExpiredGroups {
+    /// Takes the answer to a row of this process, so that a release waits from now on.
+    pub fn note_answer(&mut self, sequence: u64, row: RowId, arrival: Option<Position>) {
+        let group = self.0.entry(sequence).or_default();
+        group.rows.push(row);
+        group.arrivals.extend(arrival.map(|arrival| (row.subject, arrival)));
+    }
+
+    pub fn note_recorded(
+        &mut self,
+        command: &SignedCommand,
+        outcome: &Outcome,
+        previous_cursor: LogIndex,
+    ) {
+        match outcome {
+            Outcome::Applied(Receipt::Trades(acks))
+                if acks.iter().any(|it| it == OUTSIDE_WINDOW) =>
+            {
+                let Ok(parts) = command.decode_parts() else { return };
+                if let (Command::SubmitTrades(group), true) = (parts.command, parts.holds_conflicts)
+                {
+                    let rows = unpack_trades(&group).into_iter().zip(acks.iter());
+                    let rows = rows.filter(|(_, ack)| *ack == OUTSIDE_WINDOW);
+                    let group = self.0.entry(command.sequence).or_default();
+                    group.rows = rows.map(|(trade, _)| RowId::new(&trade, true)).collect();
+                    group.previous_cursor = Some(previous_cursor);
+                } else {
+                    // Before rules 4, a flagged row is signed without its flag.
+                    self.0.remove(&command.sequence);
+                }
+            }
+            Outcome::Applied(_) if !self.0.is_empty() && !command.is_trade_group() => {
+                let trades = match command.decode_command() {
+                    Ok(Command::Release { trade }) => vec![trade],
+                    Ok(Command::Instruct { instruction: Instruction::Release, trades }) => trades,
+                    _ => return,
+                };
+                for (_, group) in self.0.range_mut(..command.sequence) {
+                    group.released.extend(&trades);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn iter_rows(&self) -> impl Iterator<Item = RowId> {
+        self.0.values().flat_map(|group| group.rows.iter().copied())
+    }
+
+    /// Returns the groups that the stream has shown.
+    pub fn iter_recorded(&self) -> impl Iterator<Item = (u64, &ExpiredGroup)> {
+        self.0
+            .iter()
+            .filter(|(_, group)| group.previous_cursor.is_some())
+            .map(|(key, group)| (*key, group))
+    }
+}
+
+/// Returns false if the active node may still have to send a hold for a group before `cursor`, which a
+/// restart from a checkpoint at `cursor` would not find.
+pub(crate) async fn wait_for_expired_holds(context: &Context, cursor: LogIndex) -> bool {
+    let is_earlier = |group: &ExpiredGroup| group.previous_cursor.is_some_and(|it| it < cursor);
+    let deadline = Instant::now() + HOLD_TIMEOUT;
+    while context
+        .outbox
+        .read(|it| it.role.check_active().is_ok() && it.expired.0.values().any(is_earlier))
+    {
+        if !context.is_acting() || Instant::now() >= deadline {
+            return false;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    true
+}
