@@ -13,7 +13,7 @@ until its counterparty grants trust again, and needs its submitter's `funding re
 
 A trade beyond `max_batch_trades`, a quota or the replicas' memory still stays `queued`. Under rules 5, a cancellation during a pause withdraws it (`api/queued_trades.rs`): the node moves its row into a group with
 the flag `adds_no_trade` ([F82](bug-F82-low-disk-refuses-conflict-and-match.md)), and the ledger rejects it. If the row was signed, a fence comes first. If it was accepted meanwhile, the instruction applies to the trade.
-An `Instruct` without trades then uses the request's key.
+A single request uses its key first ([F242](bug-F242-queued-release-applies-twice.md)).
 
 A hold at first withdrew the trade too, but an ordinary repeat then settled it ([F159](bug-F159-repeat-revives-withdrawn-trade.md)). It now marks the id with `SetIdHolds` (rules 5, `api/id_holds.rs`), in or outside a pause.
 The acceptance of either party's row turns the mark into an ordinary hold. The command looks up no trade, so the node asks afterwards whether the id was accepted first, and then holds by number, or fails if the trade is final.
@@ -23,7 +23,7 @@ A release clears the mark, and leaves its sequence there against a delayed hold.
 Removing the row only from the outbox: an old disk would send it again. A row that carries its hold misses the counterparty's submission. A command that looks up its ids would save the node's second step, but needs the index's party keys in the ledger and the auditor.
 
 **Cost.** The first batch after a pause can be larger, and late. A single hold or release takes one more query, and two more and a scan of the outbox without a date. One for a counterparty now includes its queued trades.
-No view shows a hold before the acceptance. If the node crashes before it has used the key of a withdrawal, a repeat of the request finds no trade. Earlier rules withdraw and mark nothing (K39).
+No view shows a hold before the acceptance. Earlier rules withdraw and mark nothing (K39).
 
 **Test.** `accepted_dates_follow_the_clocks_while_no_batch_freezes` (kairn-replica), `only_max_count_limits_a_paused_batch` (kairn-coordinator), `a_trade_that_exceeds_a_paused_batch_can_be_cancelled` and `..._can_be_held` (kairn), `id_holds` in kairn-ledger and kairn-member, and there also
 `bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades` and `withdrawn_trade_is_not_sent_again_from_an_old_outbox`. The auditor's random histories include the commands.

@@ -160,6 +160,9 @@ impl Auditor {
             Command::SetIdHolds { is_held, ids } => {
                 return Ok(self.replay_id_holds(origin, ids, *is_held));
             }
+            &Command::InstructId { instruction, id } => {
+                return Ok(self.replay_id_instruction(origin, id, instruction));
+            }
             &Command::SetCounterpartyHold { counterparty, is_held } => {
                 let limit = if is_held { sequence } else { 0 };
                 self.intake.marked_ids.set_hold_limit((member, counterparty), limit)

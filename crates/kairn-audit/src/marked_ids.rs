@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    InstructionResult, MemberId, Receipt, TradeDate, TradeId, TradeKey, limits::MAX_MARKED_IDS,
+    Instruction, InstructionResult, MemberId, Receipt, TradeDate, TradeId, TradeKey, TradeNumber,
+    limits::MAX_MARKED_IDS,
 };
 
 use crate::Auditor;
@@ -64,22 +65,51 @@ impl MarkedIds {
 }
 
 impl Auditor {
-    pub(crate) fn replay_id_holds(
+    /// Returns false if the id is skipped.
+    fn instruct_id(
         &mut self,
         origin @ (_, sequence): (MemberId, u64),
+        id: DatedId,
+        instruction: Instruction,
+    ) -> bool {
+        if !self.clock.is_date_in_window(id.0) {
+            return false;
+        }
+        match self.intake.marked_ids.mark_id(origin, id) {
+            Some(mark) if instruction == Instruction::Cancel => mark.is_withdrawn = true,
+            Some(mark) if sequence >= mark.sequence => {
+                *mark = Mark { is_held: instruction == Instruction::Hold, sequence, ..*mark }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub(crate) fn replay_id_holds(
+        &mut self,
+        origin: (MemberId, u64),
         ids: &[DatedId],
         is_held: bool,
     ) -> Receipt {
-        let results = ids.iter().map(|&id| {
-            if self.clock.is_date_in_window(id.0)
-                && let Some(mark) = self.intake.marked_ids.mark_id(origin, id)
-                && sequence >= mark.sequence
-            {
-                *mark = Mark { is_held, sequence, ..*mark };
-                return InstructionResult::Applied;
-            }
-            InstructionResult::Skipped
+        let instruction = if is_held { Instruction::Hold } else { Instruction::Release };
+        let results = ids.iter().map(|&id| match self.instruct_id(origin, id, instruction) {
+            true => InstructionResult::Applied,
+            false => InstructionResult::Skipped,
         });
         Receipt::Instructions(results.collect())
+    }
+
+    pub(crate) fn replay_id_instruction(
+        &mut self,
+        origin: (MemberId, u64),
+        id: DatedId,
+        instruction: Instruction,
+    ) -> Receipt {
+        let index_in_batch = self.pending.collecting.len() as u32;
+        Receipt::IdInstruction {
+            trade_date: id.0,
+            next_number: TradeNumber::new(self.pending.collecting_batch, index_in_batch),
+            is_applied: self.instruct_id(origin, id, instruction),
+        }
     }
 }

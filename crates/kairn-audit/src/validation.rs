@@ -40,6 +40,7 @@ impl Auditor {
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
             Command::AllowWithdrawals
             | Command::FinishRecovery
+            | Command::InstructId { .. }
             | Command::SetIdHolds { .. }
             | Command::SetCounterpartyHold { .. } => RULES_5,
             Command::SubmitTrades(_) if decoded.adds_no_trade => RULES_5,
@@ -140,6 +141,7 @@ impl Auditor {
             | Command::ClaimEpoch { .. }
             | Command::ReportReady
             | Command::FinishRecovery
+            | Command::InstructId { .. }
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } | Command::Instruct { trades, .. } => {
                 validate_item_count(trades.len())

@@ -108,6 +108,9 @@ pub enum Command {
     SetCounterpartyHold { counterparty: MemberId, is_held: bool },
     /// Member, from rules 5: ends its recovery from a loss of data, but leaves the funding switch off.
     FinishRecovery,
+    /// Member, from rules 5: holds, releases or withdraws the trade with `id`, unless that is accepted
+    /// already. It skips an id as `SetIdHolds` does, but a withdrawal ignores the mark's sequence.
+    InstructId { instruction: Instruction, id: (TradeDate, TradeKey) },
 }
 
 impl Command {
@@ -126,6 +129,7 @@ impl Command {
             | Self::RewindClock => RULES_4,
             Self::AllowWithdrawals
             | Self::FinishRecovery
+            | Self::InstructId { .. }
             | Self::SetIdHolds { .. }
             | Self::SetCounterpartyHold { .. } => RULES_5,
             Self::Fence | Self::RevokeAuditor { .. } => 2,

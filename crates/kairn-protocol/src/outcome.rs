@@ -36,6 +36,12 @@ pub enum Receipt {
     },
     /// One result for each trade of an `Instruct`, or each id of a `SetIdHolds`.
     Instructions(Vec<InstructionResult>),
+    /// For an `InstructId`. A trade below `next_number` was accepted before it, and is unchanged.
+    IdInstruction {
+        trade_date: TradeDate,
+        next_number: TradeNumber,
+        is_applied: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -207,9 +207,12 @@ impl Generator {
             let parties = [submitter, terms.counterparty];
             let [member, counterparty] = self.draw_item(&[parties, [parties[1], parties[0]]]);
             let is_held = self.rng.random_bool(0.6);
-            let command = match self.rng.random_bool(0.7) {
-                true => Command::SetIdHolds { is_held, ids: vec![id] },
-                false => Command::SetCounterpartyHold { counterparty, is_held },
+            let instruction =
+                self.draw_item(&[Instruction::Hold, Instruction::Release, Instruction::Cancel]);
+            let command = match self.rng.random_range(0..10) {
+                0..5 => Command::SetIdHolds { is_held, ids: vec![id] },
+                5..7 => Command::InstructId { instruction, id },
+                _ => Command::SetCounterpartyHold { counterparty, is_held },
             };
             if member.0 < self.network.member_count {
                 self.send_command(Principal::Member(member), &command);

@@ -142,6 +142,13 @@ impl Admission {
                 let receipt = Receipt::Instructions(results.collect());
                 return Ok(Action::Decided(Outcome::Applied(receipt), Effect::None));
             }
+            Command::InstructId { instruction, id } => {
+                let is_applied = self.is_date_accepted(id.0)
+                    && self.marked_ids.instruct_id(member, id, sequence, instruction);
+                let next_number = self.get_next_trade_number();
+                let receipt = Receipt::IdInstruction { trade_date: id.0, next_number, is_applied };
+                return Ok(Action::Decided(Outcome::Applied(receipt), Effect::None));
+            }
             Command::SetCounterpartyHold { counterparty, is_held } => {
                 self.directory.check_member(counterparty)?;
                 self.marked_ids.set_counterparty_hold((member, counterparty), sequence, is_held);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{MemberId, TradeDate, TradeKey, limits::MAX_MARKED_IDS};
+use kairn_protocol::{Instruction, MemberId, TradeDate, TradeKey, limits::MAX_MARKED_IDS};
 use serde::{Deserialize, Serialize};
 
 pub(super) type DatedId = (TradeDate, TradeKey);
@@ -56,6 +56,20 @@ impl MarkedIds {
         let mark = self.get_or_insert_mark(member, id, sequence);
         let mark = mark.filter(|mark| mark.sequence <= sequence);
         mark.map(|mark| (mark.is_held, mark.sequence) = (is_held, sequence)).is_some()
+    }
+
+    /// Like [`Self::set_hold`], but a cancellation withdraws the id under any sequence.
+    pub fn instruct_id(
+        &mut self,
+        member: MemberId,
+        id: DatedId,
+        sequence: u64,
+        instruction: Instruction,
+    ) -> bool {
+        if instruction != Instruction::Cancel {
+            return self.set_hold(member, id, sequence, instruction == Instruction::Hold);
+        }
+        self.get_or_insert_mark(member, id, sequence).map(|mark| mark.is_withdrawn = true).is_some()
     }
 
     /// `parties` are the member and its counterparty.

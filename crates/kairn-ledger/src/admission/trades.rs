@@ -144,6 +144,13 @@ impl Admission {
         (self.retention_floor()..=compute_latest_date(self.get_date())).contains(&trade_date)
     }
 
+    pub(super) fn get_next_trade_number(&self) -> TradeNumber {
+        TradeNumber::new(
+            self.pipeline.state.collecting_batch(),
+            self.pipeline.collecting_trade_count,
+        )
+    }
+
     fn build_row_rules(&self, submitter: MemberId, group: &PreparedGroup) -> RowRules {
         RowRules {
             submitter,
@@ -163,8 +170,7 @@ impl Admission {
         mut group: PreparedGroup,
         index: &mut EntryIndex,
     ) -> Action {
-        let batch_id = self.pipeline.state.collecting_batch();
-        let first_number = TradeNumber::new(batch_id, self.pipeline.collecting_trade_count);
+        let first_number = self.get_next_trade_number();
         let row_count = group.rows.len() as u32;
         let is_date_accepted = self.is_date_accepted(group.trade_date);
         // A clock that was ahead may have admitted trades with a date after the window.

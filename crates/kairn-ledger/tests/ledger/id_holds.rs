@@ -109,8 +109,35 @@ fn id_that_cannot_be_marked_is_skipped() {
 }
 
 #[test]
+fn instruction_of_an_id_changes_only_a_trade_from_its_next_number_on() {
+    let mut network = create_network();
+    let (earlier, _) = accept_trade(&mut network, ALICE, "earlier");
+    let next_number = TradeNumber(earlier.0 + 1);
+    for (trade_id, instruction) in [
+        ("earlier", Instruction::Cancel),
+        ("held", Instruction::Hold),
+        ("withdrawn", Instruction::Cancel),
+    ] {
+        let command = Command::InstructId { instruction, id: (TODAY, compute_key(trade_id)) };
+        let receipt = Receipt::IdInstruction { trade_date: TODAY, next_number, is_applied: true };
+        assert_eq!(network.send(ALICE, command), Outcome::Applied(receipt));
+    }
+    assert_eq!(accept_trade(&mut network, ALICE, "held"), (next_number, true));
+    for (trade_id, expected) in [
+        ("earlier", TradeAck::Duplicate(earlier)),
+        ("withdrawn", TradeAck::Rejected(TradeRejection::Withdrawn)),
+    ] {
+        let ack = network.submit_row(ALICE, TODAY, trade_id, build_purchase(BOB, BOND, 1, 1));
+        assert_eq!(ack, expected);
+    }
+    assert_eq!(network.run_batch().settled_count, 1);
+}
+
+#[test]
 fn earlier_rules_hold_no_id() {
     let mut network = Network::with_rules(RULES_4, 2, 1);
+    let command = Command::InstructId { instruction: Instruction::Hold, id: (TODAY, TradeKey(0)) };
+    assert_invalid(network.send(ALICE, command));
     assert_invalid(network.send(ALICE, build_id_hold("T", true)));
     let command = Command::SetCounterpartyHold { counterparty: BOB, is_held: true };
     assert_invalid(network.send(ALICE, command));

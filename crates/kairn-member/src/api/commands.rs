@@ -14,13 +14,14 @@ use super::{
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
     freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands},
-    id_holds::has_rules_5,
+    id_holds::{ID_SKIPPED, has_rules_5},
     names::Names,
     projection::find_shortfall,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
+    queued_trades::{QueuedTrades, SelectedTrade},
     recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
-    trade_references::instruct_unaccepted_trade,
+    trade_references::find_unaccepted_trade,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, TradeReference, U64},
 };
@@ -69,8 +70,7 @@ pub(super) async fn execute_command(
         Receipt::Cancellation { is_complete } => {
             CommandResult { is_cancellation_complete: Some(is_complete), ..Default::default() }
         }
-        // See `instruct_queued_trade`.
-        Receipt::Instructions(_) if matches!(request, CommandRequest::Cancel { .. }) => {
+        Receipt::IdInstruction { .. } if matches!(request, CommandRequest::Cancel { .. }) => {
             CommandResult {
                 is_withdrawn: true,
                 is_cancellation_complete: Some(true),
@@ -115,7 +115,7 @@ async fn execute_request(
     (key, start): (RequestKey, RequestStart),
     request: &CommandRequest,
 ) -> Result<Receipt, ApiError> {
-    let receipt = execute_once(state, node, (key, start), request).await?;
+    let receipt = execute_to_completion(state, node, (key, start), request).await?;
     if receipt == (Receipt::Cancellation { is_complete: false })
         && let CommandRequest::Cancel { trade_id, trade_date } = request.clone()
         && is_recovering(state, node).await.map_err(ApiError::outcome_unknown)?
@@ -124,13 +124,55 @@ async fn execute_request(
         let hold = CommandRequest::Hold { trade_id, trade_date };
         let hold_key =
             RequestKey::new(&encode(&("hold", key.key, node.context().history_epoch)), &hold);
-        if let Err(error) = execute_once(state, node, (hold_key, start), &hold).await
+        if let Err(error) = execute_to_completion(state, node, (hold_key, start), &hold).await
             && !error.is_final()
         {
             return Err(ApiError::outcome_unknown(error));
         }
     }
     Ok(receipt)
+}
+
+/// An `InstructId` changes no trade that was accepted before it. Such a trade gets a second command,
+/// under a derived key. The stored receipt decides that alike for each repeat, on any node.
+async fn execute_to_completion(
+    state: &ApiState,
+    node: &MemberNode,
+    (key, start): (RequestKey, RequestStart),
+    request: &CommandRequest,
+) -> Result<Receipt, ApiError> {
+    let receipt = execute_once(state, node, (key, start), request).await?;
+    let (
+        Receipt::IdInstruction { trade_date, next_number, is_applied },
+        Some((instruction, trade)),
+    ) = (&receipt, get_instruction(request))
+    else {
+        return Ok(receipt);
+    };
+    let key = RequestKey::new(&encode(&("number", key.key)), request);
+    match node.context().find_result(key).await {
+        Ok(Some(receipt)) => return Ok(receipt),
+        Ok(None) => {}
+        Err(error @ MemberError::Rejected(_)) => return Err(describe_error(error, request)),
+        Err(error) => return Err(ApiError::outcome_unknown(error)),
+    }
+    let trade_date = trade_date.to_string();
+    match find_trade(state, node, &trade.trade_id, Some(&trade_date)).await {
+        Ok(found) if found.number < *next_number => {
+            let (command, changes) = resolve_instruction(
+                state,
+                node,
+                (instruction, start),
+                &trade.trade_id,
+                Some(trade_date),
+            )
+            .await?;
+            send_keyed_command(node, (key, start), request, (command, changes)).await
+        }
+        Err(error) if !error.is_not_found() => Err(ApiError::outcome_unknown(error)),
+        _ if *is_applied => Ok(receipt),
+        _ => Err(ApiError::rejected(ID_SKIPPED)),
+    }
 }
 
 /// Looks for a stored result first, because the names in a repeated request may by now resolve to
@@ -151,18 +193,50 @@ async fn execute_once(
         CommandRequest::SetAgreements { .. } => Some(state.agreement_lock.lock().await),
         _ => None,
     };
-    let (command, changes) = match instruct_queued_trade(state, node, start, request).await? {
-        Some(command) => (command, Vec::new()),
-        None => resolve_command(state, node, start, request.clone()).await?,
+    let (command, changes, rows) = match prepare_command(state, node, start, request).await {
+        Ok(prepared) => prepared,
+        Err(error) if !error.is_final() => return Err(error),
+        Err(error) => return find_late_result(node, key, request, error).await,
     };
     if let Command::Withdraw(withdrawal) = command
         && is_recovering(state, node).await?
         && let Err(error) = check_withdrawal(node, withdrawal).await
     {
-        // An earlier attempt may have taken the balance since the first search.
-        let stored = context.find_result(key).await;
-        return stored.map_err(|error| describe_error(error, request))?.ok_or(error);
+        return find_late_result(node, key, request, error).await;
     }
+    let withdrawn = match command {
+        Command::InstructId { instruction: Instruction::Cancel, id: (date, trade_key) } => {
+            Some(TradeSubject::from_key(date, trade_key))
+        }
+        _ => None,
+    };
+    let receipt = send_keyed_command(node, (key, start), request, (command, changes)).await?;
+    if let (Some(subject), Receipt::IdInstruction { is_applied: true, .. }) = (withdrawn, &receipt)
+    {
+        // This only gets the rows their answers now. The ledger rejects them whenever they arrive.
+        rows.withdraw_selected(node, start, &mut vec![Ok(SelectedTrade::Queued(subject))]).await?;
+    }
+    Ok(receipt)
+}
+
+/// An earlier attempt may have applied since the first search for its result, and so have caused `error`.
+async fn find_late_result(
+    node: &MemberNode,
+    key: RequestKey,
+    request: &CommandRequest,
+    error: ApiError,
+) -> Result<Receipt, ApiError> {
+    let stored = node.context().find_result(key).await;
+    stored.map_err(|error| describe_error(error, request))?.ok_or(error)
+}
+
+async fn send_keyed_command(
+    node: &MemberNode,
+    (key, start): (RequestKey, RequestStart),
+    request: &CommandRequest,
+    (command, changes): (Command, Vec<Change>),
+) -> Result<Receipt, ApiError> {
+    let context = node.context();
     let receipt =
         context.execute_back_office_command(command, Some(key), Some((start, changes))).await;
     if let Err(MemberError::Rejected(Rejection::FundingNotOpen(_))) = receipt {
@@ -176,14 +250,7 @@ async fn execute_once(
     })
 }
 
-/// If `request` applies to a trade that is not accepted, returns an instruction without trades. That uses
-/// the request's key, so a repeat gets the same result, and undoes no later instruction.
-async fn instruct_queued_trade(
-    state: &ApiState,
-    node: &MemberNode,
-    start: RequestStart,
-    request: &CommandRequest,
-) -> Result<Option<Command>, ApiError> {
+fn get_instruction(request: &CommandRequest) -> Option<(Instruction, TradeReference)> {
     let (instruction, trade_id, trade_date) = match request.clone() {
         CommandRequest::Hold { trade_id, trade_date } => (Instruction::Hold, trade_id, trade_date),
         CommandRequest::Release { trade_id, trade_date } => {
@@ -192,12 +259,31 @@ async fn instruct_queued_trade(
         CommandRequest::Cancel { trade_id, trade_date } => {
             (Instruction::Cancel, trade_id, trade_date)
         }
-        _ => return Ok(None),
+        _ => return None,
     };
-    let reference = TradeReference { trade_id, trade_date };
-    let is_applied =
-        instruct_unaccepted_trade(state, node, (instruction, start), reference).await?;
-    Ok(is_applied.then_some(Command::Instruct { instruction, trades: Vec::new() }))
+    Some((instruction, TradeReference { trade_id, trade_date }))
+}
+
+/// Returns the command of `request`, and the queued rows that it may withdraw. It sends no instruction,
+/// because only the command carries the request's key.
+async fn prepare_command(
+    state: &ApiState,
+    node: &MemberNode,
+    start: RequestStart,
+    request: &CommandRequest,
+) -> Result<(Command, Vec<Change>, QueuedTrades), ApiError> {
+    if let Some((instruction, reference)) = get_instruction(request)
+        && let Some(((date, trade_id), rows)) =
+            find_unaccepted_trade(state, node, (instruction, start), &reference).await?
+    {
+        let command = Command::InstructId { instruction, id: (date, trade_id.compute_key()) };
+        let mut changes =
+            vec![Change::from_instruction(TradeSubject::new(date, &trade_id), instruction)];
+        changes.extend((instruction == Instruction::Release).then(Change::from_id_release));
+        return Ok((command, changes, rows));
+    }
+    let (command, changes) = resolve_command(state, node, start, request.clone()).await?;
+    Ok((command, changes, QueuedTrades::default()))
 }
 
 async fn resolve_command(

@@ -55,6 +55,10 @@ impl ApiError {
         matches!(self.code, "rejected" | "superseded" | "not_found" | "invalid_request")
     }
 
+    pub fn is_not_found(&self) -> bool {
+        self.status == StatusCode::NOT_FOUND
+    }
+
     pub fn invalid(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
     }

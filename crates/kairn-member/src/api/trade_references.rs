@@ -15,19 +15,19 @@ use super::{
     ApiState,
     error::ApiError,
     id_holds::{
-        ID_SKIPPED, find_listed_ids, has_rules_5, instruct_rejected_rows, instruct_selected_ids,
+        find_listed_ids, has_rules_5, instruct_rejected_rows, instruct_selected_ids,
         list_queued_ids,
     },
     queued_trades::{
-        DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, collect_queued_subjects,
-        find_numbers, wait_for_accepted_trades,
+        DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, find_numbers,
+        wait_for_accepted_trades,
     },
     trades::list_retained_dates,
     types::TradeReference,
 };
 use crate::{
-    Books, MemberError, MemberNode, NewTrade,
-    request_order::{Change, RequestStart, TradeSubject},
+    Books, MemberNode, NewTrade,
+    request_order::{RequestStart, TradeSubject},
 };
 
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
@@ -49,17 +49,17 @@ enum UnacceptedTrades {
     Failing(Vec<DatedId>),
 }
 
-impl UnacceptedTrades {
-    async fn find_rows(
-        node: &MemberNode,
-        start: RequestStart,
-        keys: &[ParsedReference],
-    ) -> Result<Self, ApiError> {
-        let trade_ids = FxHashSet::from_iter(keys.iter().map(|(trade_id, _)| *trade_id));
-        let is_listed = move |trade: &NewTrade| trade_ids.contains(&trade.trade_id);
-        QueuedTrades::find_rows(node, start, is_listed).await.map(Self::Rows)
-    }
+async fn find_listed_rows(
+    node: &MemberNode,
+    start: RequestStart,
+    keys: &[ParsedReference],
+) -> Result<QueuedTrades, ApiError> {
+    let trade_ids = FxHashSet::from_iter(keys.iter().map(|(trade_id, _)| *trade_id));
+    let is_listed = move |trade: &NewTrade| trade_ids.contains(&trade.trade_id);
+    QueuedTrades::find_rows(node, start, is_listed).await
+}
 
+impl UnacceptedTrades {
     fn list_ids(&self) -> Vec<DatedId> {
         match self {
             Self::Rows(rows) => rows.list_ids(),
@@ -129,7 +129,7 @@ pub(super) async fn select_listed_trades(
 ) -> Result<Selection, ApiError> {
     let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
     let (unaccepted, keys) = if instruction == Instruction::Cancel {
-        (UnacceptedTrades::find_rows(node, start, &keys).await?, keys)
+        (UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?), keys)
     } else {
         let (results, keys) =
             node.scan_books(move |books| (find_pending(books, &[], &keys), keys)).await;
@@ -148,40 +148,33 @@ pub(super) async fn select_listed_trades(
     Ok(selection)
 }
 
-/// Instructs the trade of `reference` if it is not accepted. Returns whether it did.
-pub(super) async fn instruct_unaccepted_trade(
+/// Returns the id of the trade of `reference` if that is not accepted, with the rows to withdraw.
+pub(super) async fn find_unaccepted_trade(
     state: &ApiState,
     node: &MemberNode,
-    request @ (instruction, start): (Instruction, RequestStart),
-    reference: TradeReference,
-) -> Result<bool, ApiError> {
+    (instruction, start): (Instruction, RequestStart),
+    reference: &TradeReference,
+) -> Result<Option<(DatedId, QueuedTrades)>, ApiError> {
     // The search for an accepted trade reports an invalid reference.
-    let Ok(key @ (trade_id, trade_date)) = parse_reference(&reference) else { return Ok(false) };
-    let unaccepted = match trade_date {
+    let Ok(key @ (trade_id, trade_date)) = parse_reference(reference) else { return Ok(None) };
+    let (ids, rows) = match trade_date {
         _ if instruction == Instruction::Cancel => {
-            UnacceptedTrades::find_rows(node, start, &[key]).await?
+            let rows = find_listed_rows(node, start, &[key]).await?;
+            (rows.list_ids(), rows)
         }
-        Some(date) if node.client().get_trade(date, trade_id).await?.is_some() => return Ok(false),
-        _ => UnacceptedTrades::Ids(find_listed_ids(node, vec![trade_id]).await?),
+        Some(date) if node.client().get_trade(date, trade_id).await?.is_some() => return Ok(None),
+        _ => (find_listed_ids(node, vec![trade_id]).await?, QueuedTrades::default()),
     };
-    let ids = unaccepted.list_ids();
     if ids.is_empty() {
-        return Ok(false);
+        return Ok(None);
     }
-    let mut selection = resolve_references(state, node, start, vec![key], ids).await?;
-    let subjects = collect_queued_subjects(&selection);
-    unaccepted.instruct_selected(node, request, &mut selection).await?;
-    match selection[0] {
+    match resolve_references(state, node, start, vec![key], ids.clone()).await?[0] {
         Err(AMBIGUOUS) => Err(ApiError::invalid(AMBIGUOUS)),
-        Err(ID_SKIPPED) => {
-            let position = state.order.get_position(&start, node.node_epoch())?;
-            let mut changes = subjects.iter().map(|it| Change::from_instruction(*it, instruction));
-            Err(match changes.any(|change| state.order.is_superseded(&change, position)) {
-                true => MemberError::RequestSuperseded.into(),
-                false => ApiError::rejected(ID_SKIPPED),
-            })
+        Ok(SelectedTrade::Queued(subject)) => {
+            let id = ids.into_iter().find(|(date, id)| TradeSubject::new(*date, id) == subject);
+            Ok(id.map(|id| (id, rows)))
         }
-        selected => Ok(matches!(selected, Ok(SelectedTrade::Queued(_)))),
+        _ => Ok(None),
     }
 }
 

@@ -11,7 +11,7 @@ fn build_request(action: &str, trade_id: &str) -> Value {
 }
 
 /// Makes room in the paused batch, and waits until it has accepted the queued trades.
-async fn accept_queued_trades(fixture: &ProcessFixture, buyer: &MemberProcess) {
+pub async fn accept_queued_trades(fixture: &ProcessFixture, buyer: &MemberProcess) {
     let parameters = Parameters::clone(&fixture.network.genesis.parameters);
     fixture.connect("operator").execute(&Command::SetParameters(parameters)).await.unwrap();
     wait_until(async || (buyer.api.list_queued().await.unwrap().total_count == 0).then_some(()))

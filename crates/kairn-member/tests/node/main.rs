@@ -11,6 +11,7 @@ mod freshness;
 mod funding;
 mod gateways;
 mod id_holds;
+mod interrupted_instructions;
 mod known_outbox_issues;
 mod lost_disk;
 mod matching;

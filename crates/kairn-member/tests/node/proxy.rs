@@ -14,6 +14,7 @@ use kairn_protocol::{
 };
 use kairn_replica::testing::{derive_key, get_replica_host};
 use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
@@ -35,7 +36,11 @@ struct Proxy {
     subscribe_delay: Duration,
     page_gate: PageGate,
     is_query_known: QueryFilter,
+    query_gate: QueryGate,
 }
+
+/// While it has a sender, each query goes to it, and waits until the test drops the second item.
+pub type QueryGate = Arc<Mutex<Option<mpsc::UnboundedSender<(Query, oneshot::Sender<()>)>>>>;
 
 /// The proxy refuses the other queries, as a release that lacks them does.
 pub type QueryFilter = fn(&Query) -> bool;
@@ -101,9 +106,13 @@ impl Settlement for Proxy {
     }
 
     async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
-        if !(self.is_query_known)(&decode(&request.get_ref().query).unwrap()) {
+        let query = decode(&request.get_ref().query).unwrap();
+        if !(self.is_query_known)(&query) {
             return Err(Status::invalid_argument("unknown query"));
         }
+        let (guard, dropped) = oneshot::channel();
+        drop(self.query_gate.lock().as_ref().map(move |gate| gate.send((query, guard))));
+        drop(dropped.await);
         let mut response =
             create_settlement_client(self.channel.clone()).query(request.into_inner()).await?;
         let mut answer = decode(&response.get_ref().answer).unwrap();
@@ -151,6 +160,7 @@ fn insert_proxies(
             subscribe_delay,
             page_gate: PageGate::default(),
             is_query_known: |_| true,
+            query_gate: QueryGate::default(),
         };
         replica.address = format!("proxy-{}:7400", replica.id);
         tokio::spawn(serve(
@@ -191,6 +201,18 @@ pub async fn start_filtering_proxy(
     page_gate: PageGate,
     is_query_known: QueryFilter,
 ) -> MemberConfig {
+    let gates = (page_gate, QueryGate::default());
+    start_gated_proxy(fixture, member, falsify_answer, gates, is_query_known).await
+}
+
+/// Like [`start_filtering_proxy`], with a `query_gate` that stalls the queries.
+pub async fn start_gated_proxy(
+    fixture: &ProcessFixture,
+    member: MemberId,
+    falsify_answer: AnswerFalsifier,
+    (page_gate, query_gate): (PageGate, QueryGate),
+    is_query_known: QueryFilter,
+) -> MemberConfig {
     let (mut network, mut config) = (fixture.network.clone(), fixture.create_config(member));
     let (network_id, replica) = (network.compute_network_id(), &mut network.replicas[0]);
     let connector = TlsConnector::new(network_id, &derive_key(&get_bic(member)));
@@ -204,6 +226,7 @@ pub async fn start_filtering_proxy(
         subscribe_delay: Duration::ZERO,
         page_gate,
         is_query_known,
+        query_gate,
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     replica.address = listener.local_addr().unwrap().to_string();

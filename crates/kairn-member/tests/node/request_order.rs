@@ -45,7 +45,7 @@ pub async fn is_held(member: &MemberProcess, trade_id: &str) -> bool {
     member.api.get_trade(trade_id, None).await.unwrap().pending.unwrap().is_held
 }
 
-async fn start_standby(primary: &MemberProcess) -> MemberProcess {
+pub async fn start_standby(primary: &MemberProcess) -> MemberProcess {
     let mut config = primary.config.clone();
     config.api.as_mut().unwrap().listen_address = find_free_address();
     config.data_directory.set_file_name("standby");
@@ -372,7 +372,7 @@ pub async fn fill_paused_batch(
     queue_trades(fixture, buyer, trade_ids).await;
 }
 
-async fn queue_trades(fixture: &ProcessFixture, member: &MemberProcess, trade_ids: &[String]) {
+pub async fn queue_trades(fixture: &ProcessFixture, member: &MemberProcess, trade_ids: &[String]) {
     let trades = Vec::from_iter(trade_ids.iter().map(|id| fixture.create_trade(id, 1)));
     let response =
         confirm_request(member, "trades?timeout_ms=100", json!({ "trades": trades })).await;
