@@ -157,16 +157,16 @@ impl Auditor {
             Command::Instruct { instruction, trades } => {
                 return self.replay_instructions(origin, trades, *instruction, streams);
             }
-            Command::SetIdHolds { is_held, ids } => {
-                return Ok(self.replay_id_holds(origin, ids, *is_held));
+            Command::SetIdHolds { is_held, is_for_counterparty, ids } => {
+                return Ok(self.replay_id_holds(origin, ids, *is_held, *is_for_counterparty));
             }
             &Command::InstructId { instruction, id } => {
                 return Ok(self.replay_id_instruction(origin, id, instruction));
             }
-            &Command::SetCounterpartyHold { counterparty, is_held } => {
-                let limit = if is_held { sequence } else { 0 };
-                self.intake.marked_ids.set_hold_limit((member, counterparty), limit)
-            }
+            &Command::SetCounterpartyHold { counterparty, is_held } => self
+                .intake
+                .marked_ids
+                .set_counterparty_hold((member, counterparty), sequence, is_held),
             Command::Hold { trade } => {
                 return self.replay_instruction(origin, *trade, Instruction::Hold, streams);
             }

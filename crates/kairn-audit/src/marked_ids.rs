@@ -15,15 +15,16 @@ type DatedId = (TradeDate, TradeKey);
 pub(crate) struct Mark {
     pub(crate) is_withdrawn: bool,
     pub(crate) was_rejected_in_recovery: bool,
-    is_held: bool,
+    is_held_by_id: bool,
+    is_held_for_counterparty: bool,
     sequence: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct MarkedIds {
     by_member: BTreeMap<MemberId, BTreeMap<DatedId, Mark>>,
-    /// By member and counterparty. The marks with a lower sequence are held.
-    hold_limits: BTreeMap<(MemberId, MemberId), u64>,
+    /// By member and counterparty. It holds or releases the marks with a lower sequence.
+    last_instructions: BTreeMap<(MemberId, MemberId), (u64, bool)>,
 }
 
 impl MarkedIds {
@@ -55,12 +56,18 @@ impl MarkedIds {
     ) -> bool {
         let ids = self.by_member.get_mut(&parties.0);
         ids.and_then(|ids| ids.remove(&(date, trade_id.compute_key()))).is_some_and(|mark| {
-            mark.is_held || self.hold_limits.get(&parties).is_some_and(|it| mark.sequence < *it)
+            let later = self.last_instructions.get(&parties).filter(|it| mark.sequence < it.0);
+            mark.is_held_by_id || later.map_or(mark.is_held_for_counterparty, |it| it.1)
         })
     }
 
-    pub(crate) fn set_hold_limit(&mut self, parties: (MemberId, MemberId), sequence: u64) {
-        self.hold_limits.insert(parties, sequence);
+    pub(crate) fn set_counterparty_hold(
+        &mut self,
+        parties: (MemberId, MemberId),
+        sequence: u64,
+        is_held: bool,
+    ) {
+        self.last_instructions.insert(parties, (sequence, is_held));
     }
 }
 
@@ -71,6 +78,7 @@ impl Auditor {
         origin @ (_, sequence): (MemberId, u64),
         id: DatedId,
         instruction: Instruction,
+        is_for_counterparty: bool,
     ) -> bool {
         if !self.clock.is_date_in_window(id.0) {
             return false;
@@ -78,7 +86,9 @@ impl Auditor {
         match self.intake.marked_ids.mark_id(origin, id) {
             Some(mark) if instruction == Instruction::Cancel => mark.is_withdrawn = true,
             Some(mark) if sequence >= mark.sequence => {
-                *mark = Mark { is_held: instruction == Instruction::Hold, sequence, ..*mark }
+                let is_held = instruction == Instruction::Hold;
+                mark.is_held_by_id = is_held && (mark.is_held_by_id || !is_for_counterparty);
+                (mark.is_held_for_counterparty, mark.sequence) = (is_held, sequence);
             }
             _ => return false,
         }
@@ -90,11 +100,14 @@ impl Auditor {
         origin: (MemberId, u64),
         ids: &[DatedId],
         is_held: bool,
+        is_for_counterparty: bool,
     ) -> Receipt {
         let instruction = if is_held { Instruction::Hold } else { Instruction::Release };
-        let results = ids.iter().map(|&id| match self.instruct_id(origin, id, instruction) {
-            true => InstructionResult::Applied,
-            false => InstructionResult::Skipped,
+        let results = ids.iter().map(|&id| {
+            match self.instruct_id(origin, id, instruction, is_for_counterparty) {
+                true => InstructionResult::Applied,
+                false => InstructionResult::Skipped,
+            }
         });
         Receipt::Instructions(results.collect())
     }
@@ -109,7 +122,7 @@ impl Auditor {
         Receipt::IdInstruction {
             trade_date: id.0,
             next_number: TradeNumber::new(self.pending.collecting_batch, index_in_batch),
-            is_applied: self.instruct_id(origin, id, instruction),
+            is_applied: self.instruct_id(origin, id, instruction, false),
         }
     }
 }

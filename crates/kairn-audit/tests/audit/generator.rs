@@ -210,7 +210,9 @@ impl Generator {
             let instruction =
                 self.draw_item(&[Instruction::Hold, Instruction::Release, Instruction::Cancel]);
             let command = match self.rng.random_range(0..10) {
-                0..5 => Command::SetIdHolds { is_held, ids: vec![id] },
+                kind @ 0..5 => {
+                    Command::SetIdHolds { is_held, is_for_counterparty: kind < 3, ids: vec![id] }
+                }
                 5..7 => Command::InstructId { instruction, id },
                 _ => Command::SetCounterpartyHold { counterparty, is_held },
             };

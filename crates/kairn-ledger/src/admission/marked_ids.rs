@@ -7,15 +7,34 @@ use serde::{Deserialize, Serialize};
 
 pub(super) type DatedId = (TradeDate, TradeKey);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum IdHold {
+    #[default]
+    None,
+    /// A later release for the counterparty lifts it.
+    ForCounterparty,
+    ById,
+}
+
+impl IdHold {
+    pub fn new(is_held: bool, is_for_counterparty: bool) -> Self {
+        match (is_held, is_for_counterparty) {
+            (false, _) => Self::None,
+            (true, true) => Self::ForCounterparty,
+            (true, false) => Self::ById,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IdMark {
     /// No trade of the member can have the id.
     pub is_withdrawn: bool,
     /// The member resubmitted it after a loss of data, and its counterparty could not hold it yet.
     pub needs_match: bool,
-    /// The member holds the trade from its acceptance.
-    pub is_held: bool,
-    /// That of the command which created the mark, or last set `is_held`.
+    /// Whether the member holds the trade from its acceptance.
+    pub hold: IdHold,
+    /// That of the command which created the mark, or last set `hold`.
     pub sequence: u64,
 }
 
@@ -23,8 +42,8 @@ pub(super) struct IdMark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MarkedIds {
     marks: BTreeMap<MemberId, Arc<BTreeMap<DatedId, IdMark>>>,
-    /// By member and counterparty: the sequence of a `SetCounterpartyHold` that is in force.
-    counterparty_holds: Arc<BTreeMap<(MemberId, MemberId), u64>>,
+    /// By member and counterparty: the sequence and `is_held` of the last `SetCounterpartyHold`.
+    counterparty_holds: Arc<BTreeMap<(MemberId, MemberId), (u64, bool)>>,
 }
 
 impl MarkedIds {
@@ -46,16 +65,12 @@ impl MarkedIds {
     }
 
     /// Returns false if there is no room for the mark, or a higher sequence has set it.
-    pub fn set_hold(
-        &mut self,
-        member: MemberId,
-        id: DatedId,
-        sequence: u64,
-        is_held: bool,
-    ) -> bool {
+    pub fn set_hold(&mut self, member: MemberId, id: DatedId, sequence: u64, hold: IdHold) -> bool {
         let mark = self.get_or_insert_mark(member, id, sequence);
-        let mark = mark.filter(|mark| mark.sequence <= sequence);
-        mark.map(|mark| (mark.is_held, mark.sequence) = (is_held, sequence)).is_some()
+        let Some(mark) = mark.filter(|mark| mark.sequence <= sequence) else { return false };
+        mark.hold = if hold == IdHold::None { hold } else { hold.max(mark.hold) };
+        mark.sequence = sequence;
+        true
     }
 
     /// Like [`Self::set_hold`], but a cancellation withdraws the id under any sequence.
@@ -67,7 +82,8 @@ impl MarkedIds {
         instruction: Instruction,
     ) -> bool {
         if instruction != Instruction::Cancel {
-            return self.set_hold(member, id, sequence, instruction == Instruction::Hold);
+            let hold = IdHold::new(instruction == Instruction::Hold, false);
+            return self.set_hold(member, id, sequence, hold);
         }
         self.get_or_insert_mark(member, id, sequence).map(|mark| mark.is_withdrawn = true).is_some()
     }
@@ -79,11 +95,7 @@ impl MarkedIds {
         sequence: u64,
         is_held: bool,
     ) {
-        let holds = Arc::make_mut(&mut self.counterparty_holds);
-        match is_held {
-            true => holds.insert(parties, sequence),
-            false => holds.remove(&parties),
-        };
+        Arc::make_mut(&mut self.counterparty_holds).insert(parties, (sequence, is_held));
     }
 
     /// Removes the member's mark of a trade that is now accepted. Returns whether it holds that trade.
@@ -95,7 +107,12 @@ impl MarkedIds {
         if marks.is_empty() {
             self.marks.remove(&member);
         }
-        mark.is_held || self.counterparty_holds.get(&parties) > Some(&mark.sequence)
+        match self.counterparty_holds.get(&parties) {
+            Some(&(sequence, is_held)) if sequence > mark.sequence => {
+                is_held || mark.hold == IdHold::ById
+            }
+            _ => mark.hold != IdHold::None,
+        }
     }
 
     /// Returns the ascending dates on which `member` has marked `key`, and not withdrawn it.

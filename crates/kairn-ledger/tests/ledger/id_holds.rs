@@ -16,7 +16,11 @@ fn compute_key(trade_id: &str) -> TradeKey {
 }
 
 fn build_id_hold(trade_id: &str, is_held: bool) -> Command {
-    Command::SetIdHolds { is_held, ids: vec![(TODAY, compute_key(trade_id))] }
+    build_id_holds(vec![(TODAY, compute_key(trade_id))], is_held)
+}
+
+fn build_id_holds(ids: Vec<(TradeDate, TradeKey)>, is_held: bool) -> Command {
+    Command::SetIdHolds { is_held, is_for_counterparty: false, ids }
 }
 
 fn build_outcome(result: InstructionResult) -> Outcome {
@@ -93,15 +97,45 @@ fn counterparty_hold_applies_only_to_earlier_marks() {
 }
 
 #[test]
+fn counterparty_release_lifts_only_earlier_holds_for_that_counterparty() {
+    let mut network = create_network();
+    let build_hold = |trade_id| {
+        let ids = vec![(TODAY, compute_key(trade_id))];
+        Command::SetIdHolds { is_held: true, is_for_counterparty: true, ids }
+    };
+    let build_release =
+        |counterparty| Command::SetCounterpartyHold { counterparty, is_held: false };
+    for command in [
+        build_id_hold("id first", true),
+        build_hold("id first"),
+        build_hold("id last"),
+        build_id_hold("id last", true),
+        build_hold("earlier"),
+        build_release(BOB),
+        build_hold("later"),
+        build_release(CAROL),
+    ] {
+        network.send(ALICE, command);
+    }
+    for trade_id in ["id first", "id last", "earlier", "later"] {
+        assert_eq!(
+            accept_trade(&mut network, ALICE, trade_id).1,
+            trade_id != "earlier",
+            "{trade_id}"
+        );
+    }
+}
+
+#[test]
 fn id_that_cannot_be_marked_is_skipped() {
     let mut network = create_network();
     let skipped = build_outcome(InstructionResult::Skipped);
     let ids = vec![(TradeDate(TODAY.0 + 2), TradeKey(0))];
-    assert_eq!(network.send(ALICE, Command::SetIdHolds { is_held: true, ids }), skipped);
+    assert_eq!(network.send(ALICE, build_id_holds(ids, true)), skipped);
     network.send(ALICE, build_id_hold("T", false));
     let ids = Vec::from_iter((1..limits::MAX_MARKED_IDS).map(|it| (TODAY, TradeKey(it as u128))));
     for ids in ids.chunks(limits::MAX_COMMAND_ITEMS) {
-        network.send(ALICE, Command::SetIdHolds { is_held: true, ids: ids.to_vec() });
+        network.send(ALICE, build_id_holds(ids.to_vec(), true));
     }
     assert_eq!(network.send(ALICE, build_id_hold("further", true)), skipped);
     let outcome = network.send(ALICE, build_id_hold("T", true));

@@ -61,8 +61,8 @@ pub(super) async fn find_listed_ids(
     Ok(ids)
 }
 
-/// Instructs the rows with `counterparty` that were rejected after a loss of data, which only the ledger
-/// knows, and returns the queued ones. The books then have each other trade with it.
+/// Instructs the rows with `counterparty` that were rejected after a hold or a loss of data, which only the
+/// ledger knows, and returns the queued ones. The books then have each other trade with it.
 pub(super) async fn instruct_rejected_rows(
     node: &MemberNode,
     (instruction, start): (Instruction, RequestStart),
@@ -70,11 +70,16 @@ pub(super) async fn instruct_rejected_rows(
 ) -> Result<Vec<DatedId>, ApiError> {
     let ids = list_queued_ids(node, move |trade| trade.terms.counterparty == counterparty).await;
     let (context, is_held) = (node.context(), instruction == Instruction::Hold);
-    if context.history_epoch == HistoryEpochId(0) {
+    if is_held && context.history_epoch == HistoryEpochId(0) {
         return wait_for_accepted_trades(node).await.map(|()| ids);
     }
     let command = Command::SetCounterpartyHold { counterparty, is_held };
-    let changes = Change::list_for_command(&command);
+    let mut changes = Change::list_for_command(&command);
+    if !is_held {
+        // A later hold for the counterparty may have sent no such command.
+        let position = context.order.get_position(&start, node.node_epoch())?;
+        changes.push(Change::from_selection(counterparty, instruction, position));
+    }
     let execution = context.execute_back_office_command(command, None, Some((start, changes)));
     match timeout(NETWORK_TIMEOUT, execution).await {
         Ok(Ok(_) | Err(MemberError::RequestSuperseded)) => {}
@@ -90,6 +95,7 @@ pub(super) async fn instruct_selected_ids(
     node: &MemberNode,
     request @ (instruction, _): (Instruction, RequestStart),
     mut ids: Vec<DatedId>,
+    is_for_counterparty: bool,
     selection: &mut Selection,
 ) -> Result<(), ApiError> {
     let mut subjects = collect_queued_subjects(selection);
@@ -101,7 +107,7 @@ pub(super) async fn instruct_selected_ids(
     let targets = Vec::from_iter(keys.map(|id| Ok((id, TradeSubject::from_key(id.0, id.1)))));
     let is_held = instruction == Instruction::Hold;
     let common_change = (!is_held).then(Change::from_id_release);
-    let build_command = move |ids| Command::SetIdHolds { is_held, ids };
+    let build_command = move |ids| Command::SetIdHolds { is_held, is_for_counterparty, ids };
     let results = send_commands(node, request, &targets, common_change, build_command).await?;
     let skipped = targets.iter().flatten().zip(results).filter(|(_, result)| result.is_err());
     let skipped = FxHashSet::from_iter(skipped.map(|((_, subject), _)| *subject));

@@ -44,7 +44,7 @@ enum UnacceptedTrades {
     /// For a cancellation.
     Rows(QueuedTrades),
     /// For a hold or a release.
-    Ids(Vec<DatedId>),
+    Ids { ids: Vec<DatedId>, is_for_counterparty: bool },
     /// Queued trades that the instruction selects, and cannot apply to.
     Failing(Vec<DatedId>),
 }
@@ -63,7 +63,7 @@ impl UnacceptedTrades {
     fn list_ids(&self) -> Vec<DatedId> {
         match self {
             Self::Rows(rows) => rows.list_ids(),
-            Self::Ids(ids) | Self::Failing(ids) => ids.clone(),
+            Self::Ids { ids, .. } | Self::Failing(ids) => ids.clone(),
         }
     }
 
@@ -75,7 +75,9 @@ impl UnacceptedTrades {
     ) -> Result<(), ApiError> {
         match self {
             Self::Rows(rows) => rows.withdraw_selected(node, start, selection).await,
-            Self::Ids(ids) => instruct_selected_ids(node, request, ids, selection).await,
+            Self::Ids { ids, is_for_counterparty } => {
+                instruct_selected_ids(node, request, ids, is_for_counterparty, selection).await
+            }
             Self::Failing(_) => {
                 let queued =
                     selection.iter_mut().filter(|it| matches!(it, Ok(SelectedTrade::Queued(_))));
@@ -141,7 +143,7 @@ pub(super) async fn select_listed_trades(
             // It may have left the outbox just before the search.
             wait_for_accepted_trades(node).await?;
         }
-        (UnacceptedTrades::Ids(ids), keys)
+        (UnacceptedTrades::Ids { ids, is_for_counterparty: false }, keys)
     };
     let mut selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
     unaccepted.instruct_selected(node, request, &mut selection).await?;
@@ -186,9 +188,10 @@ pub(super) async fn select_counterparty_trades(
 ) -> Result<Selection, ApiError> {
     let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
     let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
-        UnacceptedTrades::Ids(instruct_rejected_rows(node, request, counterparty).await?)
+        let ids = instruct_rejected_rows(node, request, counterparty).await?;
+        UnacceptedTrades::Ids { ids, is_for_counterparty: true }
     } else if instruction == Instruction::Release {
-        UnacceptedTrades::Ids(Vec::new())
+        UnacceptedTrades::Failing(Vec::new())
     } else if instruction == Instruction::Cancel
         && let rows = QueuedTrades::find_rows(node, start, is_selected).await?
         && !rows.is_empty()
