@@ -17,7 +17,7 @@ const EXPECTED_VARIANTS: &str = "RulesActivated MatchChanged ConflictHeld PauseC
     RequestRepeated RequestKeyReused Superseded FundingStopped ReferenceReused SupplyExceeded \
     ClaimEpoch RequireMatch DepositOnce RewindClock PaddedTradeId DateOutsideWindow ConflictingTerms \
     AgreementLimitExceeded TradeReserved OwnUnmatched OwnNotAuthorised OwnNoAnswer OwnCash OwnSecurities \
-    Withdrawn IdHoldApplied SetCounterpartyHold IdInstruction";
+    Withdrawn IdHoldApplied SetCounterpartyHold InstructId";
 
 /// Returns text with the variant names of `event`, and of what it holds.
 fn describe_event(event: &Event) -> String {

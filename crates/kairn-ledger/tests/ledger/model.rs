@@ -35,7 +35,7 @@ pub struct Model {
     /// The rows that a member submitted during its recovery, and that lacked an agreement or a reinstatement.
     postponed_rows: BTreeSet<(TradeDate, String, MemberId)>,
     /// The ids that a member has withdrawn before the ledger accepted them.
-    withdrawn_ids: BTreeSet<(TradeDate, String, MemberId)>,
+    withdrawn_ids: BTreeSet<(TradeDate, TradeKey, MemberId)>,
     /// Members whose caps were all revoked while a batch was closed.
     recovered: BTreeSet<MemberId>,
     suspended: BTreeSet<MemberId>,
@@ -163,7 +163,8 @@ impl Model {
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
                 for party in [member, terms.counterparty] {
                     let id = (trade_date, trade_id.to_string(), party);
-                    assert!(!self.withdrawn_ids.contains(&id), "accepted a withdrawn id");
+                    let key = (trade_date, trade_id.compute_key(), party);
+                    assert!(!self.withdrawn_ids.contains(&key), "accepted a withdrawn id");
                     assert!(self.trade_ids.insert(id), "accepted twice");
                 }
                 self.receivers.insert(number, member);
@@ -274,6 +275,10 @@ impl Model {
             (Command::AuthoriseBatch(authorisation), _) => {
                 self.authorisations.insert((authorisation.batch_id, member), authorisation);
             }
+            (
+                Command::InstructId { instruction: Instruction::Cancel, id: (date, key) },
+                Receipt::IdInstruction { is_applied: true, .. },
+            ) => _ = self.withdrawn_ids.insert((date, key, member)),
             (Command::Hold { trade }, _) => _ = self.holds.insert((trade, member)),
             (Command::Release { trade }, _) => _ = self.holds.remove(&(trade, member)),
             (Command::Cancel { trade }, _) => _ = self.cancellations.insert((trade, member)),
@@ -347,9 +352,10 @@ impl Model {
             if ack == TradeAck::Rejected(TradeRejection::Withdrawn) {
                 let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix).unwrap();
                 let ids = [member, row.terms.counterparty]
-                    .map(|party| (group.trade_date, trade_id.to_string(), party));
-                assert!(!self.trade_ids.contains(&ids[0]), "withdrew an accepted trade");
-                self.withdrawn_ids.extend(adds_no_trade.then(|| ids[0].clone()));
+                    .map(|party| (group.trade_date, trade_id.compute_key(), party));
+                let own_id = (group.trade_date, trade_id.to_string(), member);
+                assert!(!self.trade_ids.contains(&own_id), "withdrew an accepted trade");
+                self.withdrawn_ids.extend(adds_no_trade.then_some(ids[0]));
                 assert!(ids.iter().any(|id| self.withdrawn_ids.contains(id)), "not withdrawn");
             }
         }
@@ -621,7 +627,11 @@ mod tests {
     #[should_panic(expected = "accepted a withdrawn id")]
     fn detects_the_acceptance_of_a_withdrawn_id() {
         let mut network = Network::new(2, 1);
-        network.model.withdrawn_ids.insert((TODAY, "T1".to_owned(), BOB));
+        network.model.withdrawn_ids.insert((
+            TODAY,
+            TradeId::new(b"T1").unwrap().compute_key(),
+            BOB,
+        ));
         network.send(ALICE, build_group(TODAY, &[("T1", build_purchase(BOB, BOND, 1, 100))]));
     }
 
