@@ -10,7 +10,7 @@ It breaks C8 and C13, and the documents except only a trade "that was held by it
 
 **Cause.** `select_counterparty_trades` (`kairn-member/src/api/trade_references.rs`) held the queued rows with `SetIdHolds`, whose marks did not tell why. The release lists only the rows that are queued then, and `SetCounterpartyHold` lifted no such mark.
 
-**Fix.** `SetIdHolds` has the flag `is_for_counterparty`, and a later `SetCounterpartyHold` for the trade's counterparty overrides such a hold. The node sends that release in every history epoch, unless a later instruction for the counterparty has begun.
+**Fix.** `SetIdHolds` names the counterparty ([F263](bug-F263-release-for-other-counterparty.md)), and a later `SetCounterpartyHold` for the trade's counterparty overrides such a hold. The node sends that release in every history epoch, unless a later instruction for the counterparty has begun.
 
 **Rejected.** Letting that release lift every hold of an id: a delayed one would undo a later hold by id, whose counterparty the node does not know.
 

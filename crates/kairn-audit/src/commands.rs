@@ -157,8 +157,8 @@ impl Auditor {
             Command::Instruct { instruction, trades } => {
                 return self.replay_instructions(origin, trades, *instruction, streams);
             }
-            Command::SetIdHolds { is_held, is_for_counterparty, ids } => {
-                return Ok(self.replay_id_holds(origin, ids, *is_held, *is_for_counterparty));
+            Command::SetIdHolds { is_held, counterparty, ids } => {
+                return Ok(self.replay_id_holds(origin, ids, *is_held, *counterparty));
             }
             &Command::InstructId { instruction, id } => {
                 return Ok(self.replay_id_instruction(origin, id, instruction));

@@ -171,7 +171,7 @@ impl Auditor {
                     };
                     let id =
                         trade_id.filter(|_| is_marked).map(|it| (trade_date, it.compute_key()));
-                    match id.and_then(|id| self.intake.marked_ids.mark_id(origin, id)) {
+                    match id.and_then(|id| self.intake.marked_ids.mark_id(origin, (id, None))) {
                         Some(mark) if rejection == Withdrawn => mark.is_withdrawn = true,
                         Some(mark) => mark.was_rejected_in_recovery = true,
                         None => {}

@@ -10,36 +10,40 @@ use kairn_protocol::{
 use crate::Auditor;
 
 type DatedId = (TradeDate, TradeKey);
+/// An id, and the counterparty to which its mark is limited.
+type ScopedId = (DatedId, Option<MemberId>);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mark {
     pub(crate) is_withdrawn: bool,
     pub(crate) was_rejected_in_recovery: bool,
-    is_held_by_id: bool,
-    is_held_for_counterparty: bool,
+    /// `None` until a hold or a release names it.
+    is_held: Option<bool>,
     sequence: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct MarkedIds {
-    by_member: BTreeMap<MemberId, BTreeMap<DatedId, Mark>>,
+    by_member: BTreeMap<MemberId, BTreeMap<ScopedId, Mark>>,
     /// By member and counterparty. It holds or releases the marks with a lower sequence.
     last_instructions: BTreeMap<(MemberId, MemberId), (u64, bool)>,
 }
 
 impl MarkedIds {
     pub(crate) fn forget_dates_before(&mut self, floor: TradeDate) {
-        self.by_member.values_mut().for_each(|ids| *ids = ids.split_off(&(floor, TradeKey(0))));
+        self.by_member
+            .values_mut()
+            .for_each(|ids| *ids = ids.split_off(&((floor, TradeKey(0)), None)));
         self.by_member.retain(|_, ids| !ids.is_empty());
     }
 
     #[inline]
     pub(crate) fn find_mark(&self, member: MemberId, id: (TradeDate, &TradeId)) -> Option<Mark> {
-        self.by_member.get(&member)?.get(&(id.0, id.1.compute_key())).copied()
+        self.by_member.get(&member)?.get(&((id.0, id.1.compute_key()), None)).copied()
     }
 
     /// `origin` is the member and the sequence of its command. Returns `None` if it has no room.
-    pub(crate) fn mark_id(&mut self, origin: (MemberId, u64), id: DatedId) -> Option<&mut Mark> {
+    pub(crate) fn mark_id(&mut self, origin: (MemberId, u64), id: ScopedId) -> Option<&mut Mark> {
         let ids = self.by_member.entry(origin.0).or_default();
         if ids.len() >= MAX_MARKED_IDS {
             return ids.get_mut(&id);
@@ -54,11 +58,18 @@ impl MarkedIds {
         parties: (MemberId, MemberId),
         (date, trade_id): (TradeDate, &TradeId),
     ) -> bool {
-        let ids = self.by_member.get_mut(&parties.0);
-        ids.and_then(|ids| ids.remove(&(date, trade_id.compute_key()))).is_some_and(|mark| {
-            let later = self.last_instructions.get(&parties).filter(|it| mark.sequence < it.0);
-            mark.is_held_by_id || later.map_or(mark.is_held_for_counterparty, |it| it.1)
-        })
+        let Some(ids) = self.by_member.get_mut(&parties.0) else { return false };
+        let id = (date, trade_id.compute_key());
+        let (general, scoped) = (ids.remove(&(id, None)), ids.remove(&(id, Some(parties.1))));
+        let deciding = match (general, scoped) {
+            (Some(it), Some(scoped)) if it.is_held.is_some() && it.sequence > scoped.sequence => it,
+            (_, Some(mark)) | (Some(mark), None) => mark,
+            (None, None) => return false,
+        };
+        let is_held = deciding.is_held == Some(true);
+        let is_held_by_id = is_held && general.is_some_and(|it| it.is_held == Some(true));
+        let later = self.last_instructions.get(&parties).filter(|it| deciding.sequence < it.0);
+        is_held_by_id || later.map_or(is_held, |it| it.1)
     }
 
     pub(crate) fn set_counterparty_hold(
@@ -76,19 +87,16 @@ impl Auditor {
     fn instruct_id(
         &mut self,
         origin @ (_, sequence): (MemberId, u64),
-        id: DatedId,
+        id @ ((date, _), _): ScopedId,
         instruction: Instruction,
-        is_for_counterparty: bool,
     ) -> bool {
-        if !self.clock.is_date_in_window(id.0) {
+        if !self.clock.is_date_in_window(date) {
             return false;
         }
         match self.intake.marked_ids.mark_id(origin, id) {
             Some(mark) if instruction == Instruction::Cancel => mark.is_withdrawn = true,
             Some(mark) if sequence >= mark.sequence => {
-                let is_held = instruction == Instruction::Hold;
-                mark.is_held_by_id = is_held && (mark.is_held_by_id || !is_for_counterparty);
-                (mark.is_held_for_counterparty, mark.sequence) = (is_held, sequence);
+                (mark.is_held, mark.sequence) = (Some(instruction == Instruction::Hold), sequence)
             }
             _ => return false,
         }
@@ -100,15 +108,14 @@ impl Auditor {
         origin: (MemberId, u64),
         ids: &[DatedId],
         is_held: bool,
-        is_for_counterparty: bool,
+        counterparty: Option<MemberId>,
     ) -> Receipt {
         let instruction = if is_held { Instruction::Hold } else { Instruction::Release };
-        let results = ids.iter().map(|&id| {
-            match self.instruct_id(origin, id, instruction, is_for_counterparty) {
+        let results =
+            ids.iter().map(|&id| match self.instruct_id(origin, (id, counterparty), instruction) {
                 true => InstructionResult::Applied,
                 false => InstructionResult::Skipped,
-            }
-        });
+            });
         Receipt::Instructions(results.collect())
     }
 
@@ -122,7 +129,7 @@ impl Auditor {
         Receipt::IdInstruction {
             trade_date: id.0,
             next_number: TradeNumber::new(self.pending.collecting_batch, index_in_batch),
-            is_applied: self.instruct_id(origin, id, instruction, false),
+            is_applied: self.instruct_id(origin, (id, None), instruction),
         }
     }
 }

@@ -102,10 +102,11 @@ pub enum Command {
     /// Member, from rules 5: sets whether it holds a trade with each of `ids` from its acceptance. It
     /// changes no accepted trade. It skips an id that a higher sequence has set, whose date is outside
     /// the retention window, or that exceeds [`crate::limits::MAX_MARKED_IDS`].
-    SetIdHolds { is_held: bool, is_for_counterparty: bool, ids: Vec<(TradeDate, TradeKey)> },
+    /// With `counterparty`, it concerns only a trade with that member.
+    SetIdHolds { is_held: bool, counterparty: Option<MemberId>, ids: Vec<(TradeDate, TradeKey)> },
     /// Member, from rules 5: sets whether it holds, from its acceptance, each trade with `counterparty`
     /// whose id it marked under a lower sequence. It lifts the hold of a `SetIdHolds` only if that had
-    /// `is_for_counterparty`.
+    /// a `counterparty`.
     SetCounterpartyHold { counterparty: MemberId, is_held: bool },
     /// Member, from rules 5: ends its recovery from a loss of data, but leaves the funding switch off.
     FinishRecovery,

@@ -210,9 +210,17 @@ impl Generator {
             let instruction =
                 self.draw_item(&[Instruction::Hold, Instruction::Release, Instruction::Cancel]);
             let command = match self.rng.random_range(0..10) {
-                kind @ 0..5 => {
-                    Command::SetIdHolds { is_held, is_for_counterparty: kind < 3, ids: vec![id] }
-                }
+                kind @ 0..5 => Command::SetIdHolds {
+                    is_held,
+                    counterparty: [
+                        None,
+                        None,
+                        Some(counterparty),
+                        Some(counterparty),
+                        Some(member),
+                    ][kind],
+                    ids: vec![id],
+                },
                 5..7 => Command::InstructId { instruction, id },
                 _ => Command::SetCounterpartyHold { counterparty, is_held },
             };

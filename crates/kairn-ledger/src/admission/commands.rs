@@ -9,7 +9,7 @@ use kairn_protocol::{
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
-use super::{Admission, entry_index::EntryIndex, marked_ids::IdHold};
+use super::{Admission, entry_index::EntryIndex};
 use crate::{
     Directory,
     admitted::{Action, BoundDeposit, Effect, Request},
@@ -132,12 +132,11 @@ impl Admission {
                 self.set_active_node(member, node, is_promoted);
                 return Ok(decide_done(Effect::None));
             }
-            Command::SetIdHolds { is_held, is_for_counterparty, ids } => {
+            Command::SetIdHolds { is_held, counterparty, ids } => {
                 check_item_count(ids.len())?;
-                let hold = IdHold::new(is_held, is_for_counterparty);
                 let results = ids.into_iter().map(|id| {
                     let is_applied = self.is_date_accepted(id.0)
-                        && self.marked_ids.set_hold(member, id, sequence, hold);
+                        && self.marked_ids.set_hold(member, (id, counterparty), sequence, is_held);
                     if is_applied { InstructionResult::Applied } else { InstructionResult::Skipped }
                 });
                 let receipt = Receipt::Instructions(results.collect());

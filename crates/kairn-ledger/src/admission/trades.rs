@@ -324,7 +324,8 @@ impl Submission<'_> {
             _ => return,
         };
         let id = (trade_date, self.index.get_trade_key(row.lookup_index));
-        if let Some(mark) = self.marked_ids.get_or_insert_mark(submitter, id, self.sequence) {
+        if let Some(mark) = self.marked_ids.get_or_insert_mark(submitter, (id, None), self.sequence)
+        {
             mark.is_withdrawn |= is_withdrawn;
             mark.needs_match |= !is_withdrawn;
         }

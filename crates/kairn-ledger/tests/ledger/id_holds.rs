@@ -20,7 +20,7 @@ fn build_id_hold(trade_id: &str, is_held: bool) -> Command {
 }
 
 fn build_id_holds(ids: Vec<(TradeDate, TradeKey)>, is_held: bool) -> Command {
-    Command::SetIdHolds { is_held, is_for_counterparty: false, ids }
+    Command::SetIdHolds { is_held, counterparty: None, ids }
 }
 
 fn build_outcome(result: InstructionResult) -> Outcome {
@@ -101,7 +101,7 @@ fn counterparty_release_lifts_only_earlier_holds_for_that_counterparty() {
     let mut network = create_network();
     let build_hold = |trade_id| {
         let ids = vec![(TODAY, compute_key(trade_id))];
-        Command::SetIdHolds { is_held: true, is_for_counterparty: true, ids }
+        Command::SetIdHolds { is_held: true, counterparty: Some(BOB), ids }
     };
     let build_release =
         |counterparty| Command::SetCounterpartyHold { counterparty, is_held: false };
@@ -123,6 +123,27 @@ fn counterparty_release_lifts_only_earlier_holds_for_that_counterparty() {
             trade_id != "earlier",
             "{trade_id}"
         );
+    }
+}
+
+#[test]
+fn instruction_of_an_id_for_a_counterparty_changes_no_trade_with_another() {
+    let cases = [
+        (&[(Some(BOB), true), (Some(CAROL), true), (Some(CAROL), false)][..], true),
+        (&[(None, true), (Some(CAROL), false)], true),
+        (&[(Some(CAROL), true)], false),
+        (&[(None, true), (Some(BOB), false)], false),
+        (&[(Some(BOB), true), (None, false)], false),
+        (&[(Some(BOB), false), (None, true)], true),
+    ];
+    for (instructions, expected) in cases {
+        let (mut network, key) = (create_network(), compute_key("T"));
+        for &(counterparty, is_held) in instructions {
+            let ids = vec![(TODAY, key)];
+            network.send(ALICE, Command::SetIdHolds { is_held, counterparty, ids });
+        }
+        assert_eq!(network.ledger.admission().list_marked_dates(ALICE, key), [TODAY]);
+        assert_eq!(accept_trade(&mut network, ALICE, "T").1, expected, "{instructions:?}");
     }
 }
 

@@ -629,7 +629,7 @@ mod tests {
         let mut network = Network::new(2, 1);
         network.model.withdrawn_ids.insert((
             TODAY,
-            TradeId::new(b"T1").unwrap().compute_key(),
+            kairn_protocol::TradeId::new(b"T1").unwrap().compute_key(),
             BOB,
         ));
         network.send(ALICE, build_group(TODAY, &[("T1", build_purchase(BOB, BOND, 1, 100))]));

@@ -95,7 +95,7 @@ pub(super) async fn instruct_selected_ids(
     node: &MemberNode,
     request @ (instruction, _): (Instruction, RequestStart),
     mut ids: Vec<DatedId>,
-    is_for_counterparty: bool,
+    counterparty: Option<MemberId>,
     selection: &mut Selection,
 ) -> Result<(), ApiError> {
     let mut subjects = collect_queued_subjects(selection);
@@ -107,7 +107,7 @@ pub(super) async fn instruct_selected_ids(
     let targets = Vec::from_iter(keys.map(|id| Ok((id, TradeSubject::from_key(id.0, id.1)))));
     let is_held = instruction == Instruction::Hold;
     let common_change = (!is_held).then(Change::from_id_release);
-    let build_command = move |ids| Command::SetIdHolds { is_held, is_for_counterparty, ids };
+    let build_command = move |ids| Command::SetIdHolds { is_held, counterparty, ids };
     let results = send_commands(node, request, &targets, common_change, build_command).await?;
     let skipped = targets.iter().flatten().zip(results).filter(|(_, result)| result.is_err());
     let skipped = FxHashSet::from_iter(skipped.map(|((_, subject), _)| *subject));

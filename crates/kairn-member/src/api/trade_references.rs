@@ -44,7 +44,7 @@ enum UnacceptedTrades {
     /// For a cancellation.
     Rows(QueuedTrades),
     /// For a hold or a release.
-    Ids { ids: Vec<DatedId>, is_for_counterparty: bool },
+    Ids { ids: Vec<DatedId>, counterparty: Option<MemberId> },
     /// Queued trades that the instruction selects, and cannot apply to.
     Failing(Vec<DatedId>),
 }
@@ -75,8 +75,8 @@ impl UnacceptedTrades {
     ) -> Result<(), ApiError> {
         match self {
             Self::Rows(rows) => rows.withdraw_selected(node, start, selection).await,
-            Self::Ids { ids, is_for_counterparty } => {
-                instruct_selected_ids(node, request, ids, is_for_counterparty, selection).await
+            Self::Ids { ids, counterparty } => {
+                instruct_selected_ids(node, request, ids, counterparty, selection).await
             }
             Self::Failing(_) => {
                 let queued =
@@ -143,7 +143,7 @@ pub(super) async fn select_listed_trades(
             // It may have left the outbox just before the search.
             wait_for_accepted_trades(node).await?;
         }
-        (UnacceptedTrades::Ids { ids, is_for_counterparty: false }, keys)
+        (UnacceptedTrades::Ids { ids, counterparty: None }, keys)
     };
     let mut selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
     unaccepted.instruct_selected(node, request, &mut selection).await?;
@@ -189,7 +189,7 @@ pub(super) async fn select_counterparty_trades(
     let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
     let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
         let ids = instruct_rejected_rows(node, request, counterparty).await?;
-        UnacceptedTrades::Ids { ids, is_for_counterparty: true }
+        UnacceptedTrades::Ids { ids, counterparty: Some(counterparty) }
     } else if instruction == Instruction::Release {
         UnacceptedTrades::Failing(Vec::new())
     } else if instruction == Instruction::Cancel
