@@ -16,6 +16,7 @@ struct RefusedGroup {
     refusal: Refusal,
     /// If present, only the groups with this counterparty must wait.
     counterparty: Option<MemberId>,
+    /// Its refusals although it had room, since an earlier group last passed.
     refusal_count: u8,
 }
 
@@ -55,7 +56,7 @@ impl RefusedGroups {
         is_pair_limited: bool,
     ) -> bool {
         let groups = Arc::make_mut(self.0.entry(group.submitter).or_default());
-        let previous_count = match groups.get(&group.sequence) {
+        let refusal_count = match groups.get(&group.sequence) {
             None if groups.len() >= SEQUENCE_WINDOW => return false,
             previous => previous.map_or(0, |it| it.refusal_count),
         };
@@ -63,7 +64,6 @@ impl RefusedGroups {
             [counterparty] if is_pair_limited => Some(counterparty),
             _ => None,
         };
-        let refusal_count = previous_count.saturating_add(1);
         groups.insert(group.sequence, RefusedGroup { refusal, counterparty, refusal_count });
         true
     }
@@ -71,18 +71,30 @@ impl RefusedGroups {
     /// Decides about a group that has room: it returns the refusal of an earlier one that must go first.
     pub fn check_order(&mut self, group: &OrderedGroup) -> Option<Refusal> {
         let groups = self.0.get(&group.submitter)?;
+        let was_refused = groups.contains_key(&group.sequence);
         let may_wait =
             groups.get(&group.sequence).is_none_or(|it| it.refusal_count < MAX_REFUSAL_COUNT);
         let earlier = groups.iter().find(|(sequence, it)| group.is_behind(**sequence, it));
         if let Some((_, &earlier)) = earlier.filter(|_| may_wait)
             && self.record_refusal(group, earlier.refusal, earlier.counterparty.is_some())
         {
+            let own = self.iter_groups_mut(group).next().expect("the refusal is recorded");
+            own.refusal_count += 1;
             return Some(earlier.refusal);
+        }
+        if was_refused {
+            self.iter_groups_mut(group).for_each(|later| later.refusal_count = 0);
         }
         self.remove_groups(group.submitter, |sequence, refused| {
             sequence == group.sequence || group.is_behind(sequence, refused)
         });
         None
+    }
+
+    /// Returns the submitter's records from the sequence of `group` on.
+    fn iter_groups_mut(&mut self, group: &OrderedGroup) -> impl Iterator<Item = &mut RefusedGroup> {
+        let groups = self.0.get_mut(&group.submitter).expect("the submitter has records");
+        Arc::make_mut(groups).range_mut(group.sequence..).map(|(_, refused)| refused)
     }
 
     /// Forgets the groups that a `Fence` or a `ClaimEpoch` with `sequence` has invalidated.

@@ -128,6 +128,24 @@ fn group_that_would_overtake_a_refused_one_is_refused_a_few_times() {
 }
 
 #[test]
+fn long_wait_does_not_let_a_group_overtake_a_refused_one() {
+    for (mut network, refusal) in create_full_networks() {
+        let groups = [0, 1, 2].map(|offset| sign_purchases(&network, offset, &[BOB, CAROL]));
+        for group in groups.iter().cycle().take(5 * groups.len()) {
+            assert_eq!(network.submit(group), Outcome::Refused(refusal));
+        }
+        lift_quotas(&mut network);
+        for earlier in &groups[..2] {
+            for _ in 0..4 {
+                assert_eq!(network.submit(&groups[2]), Outcome::Refused(refusal));
+            }
+            assert_accepted(network.submit(earlier));
+        }
+        assert_accepted(network.submit(&groups[2]));
+    }
+}
+
+#[test]
 fn quota_of_one_counterparty_orders_only_the_groups_with_it() {
     let [(mut network, _), ..] = create_full_networks();
     let [first, other, second] = [(0, BOB), (1, CAROL), (2, BOB)]
