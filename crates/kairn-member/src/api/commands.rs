@@ -214,7 +214,8 @@ async fn execute_once(
     if let (Some(subject), Receipt::IdInstruction { is_applied: true, .. }) = (withdrawn, &receipt)
     {
         // This only gets the rows their answers now. The ledger rejects them whenever they arrive.
-        rows.withdraw_selected(node, start, &mut vec![Ok(SelectedTrade::Queued(subject))]).await?;
+        rows.withdraw_selected(node, start, None, &mut vec![Ok(SelectedTrade::Queued(subject))])
+            .await?;
     }
     Ok(receipt)
 }

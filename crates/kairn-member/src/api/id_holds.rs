@@ -53,9 +53,18 @@ pub(super) async fn find_listed_ids(
     // In this order, a row that is rejected meanwhile is in one of the lists.
     let listed = FxHashSet::from_iter(trade_ids.iter().copied());
     let mut ids = list_queued_ids(node, move |trade| listed.contains(&trade.trade_id)).await;
+    ids.extend(find_marked_ids(node, &trade_ids).await?);
+    Ok(ids)
+}
+
+async fn find_marked_ids(
+    node: &MemberNode,
+    trade_ids: &[TradeId],
+) -> Result<Vec<DatedId>, ApiError> {
+    let mut ids = Vec::new();
     let queries = trade_ids.chunks(MAX_IDS_PER_QUERY).map(|it| node.client().find_marked_dates(it));
     let dates = stream::iter(Vec::from_iter(queries)).buffered(MAX_CONCURRENT_QUERIES).try_concat();
-    for (dates, trade_id) in dates.await?.into_iter().zip(&trade_ids) {
+    for (dates, trade_id) in dates.await?.into_iter().zip(trade_ids) {
         ids.extend(dates.into_iter().map(|date| (date, *trade_id)));
     }
     Ok(ids)
@@ -113,12 +122,22 @@ pub(super) async fn instruct_selected_ids(
     let skipped = FxHashSet::from_iter(skipped.map(|((_, subject), _)| *subject));
 
     // A mark does nothing for a trade that was accepted before it.
-    let accepted = find_accepted_subjects(node, ids).await.map_err(create_unanswered_error)?;
+    let mut accepted =
+        find_accepted_subjects(node, ids.clone()).await.map_err(create_unanswered_error)?;
+    if !is_held && !accepted.is_empty() {
+        // An acceptance that ended the mark has released the trade, which may have settled since.
+        ids.retain(|(date, trade_id)| accepted.contains(&TradeSubject::new(*date, trade_id)));
+        let trade_ids = Vec::from_iter(ids.into_iter().map(|(_, trade_id)| trade_id));
+        let marked = find_marked_ids(node, &trade_ids).await.map_err(create_unanswered_error)?;
+        let marked =
+            FxHashSet::from_iter(marked.iter().map(|(date, id)| TradeSubject::new(*date, id)));
+        accepted.retain(|subject| marked.contains(subject) || skipped.contains(subject));
+    }
     let mut pending = FxHashMap::default();
     if !accepted.is_empty() {
         wait_for_accepted_trades(node).await.map_err(create_unanswered_error)?;
         let subjects = accepted.clone();
-        pending = node.scan_books(move |books| find_numbers(books, &subjects)).await;
+        pending = node.scan_books(move |books| find_numbers(books, &subjects, counterparty)).await;
     }
     for selected in selection {
         if let Ok(SelectedTrade::Queued(subject)) = *selected {

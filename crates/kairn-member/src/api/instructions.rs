@@ -11,7 +11,7 @@ use super::{
     freshness::wait_for_own_commands,
     instruction_commands::{SKIPPED, Target, TradeResult, send_commands},
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
-    queued_trades::SelectedTrade,
+    queued_trades::{SelectedTrade, Selection},
     recovery::is_recovering,
     trade_references::{select_counterparty_trades, select_listed_trades},
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
@@ -44,51 +44,48 @@ pub(super) async fn instruct_trades(
         InstructionKind::Release => Instruction::Release,
         InstructionKind::Cancel => Instruction::Cancel,
     };
-    let (references, selection): (_, Vec<_>) = match (request.counterparty, request.trades) {
-        (Some(bic), None) => {
-            let unknown = ApiError::invalid(format!("counterparty {bic:?} is not a member"));
-            let member = state.convert(&node, bic, |names, bic: &String| names.find_member(bic));
-            let member = member.await?.ok_or(unknown)?;
-            state.order.record_changes(
-                &[Change::from_selection(member, instruction, position)],
-                position,
-            )?;
-            (Vec::new(), select_counterparty_trades(&node, (instruction, start), member).await?)
-        }
-        (None, Some(references)) if references.len() <= MAX_LISTED_TRADES => {
-            let selection =
-                select_listed_trades(&state, &node, (instruction, start), &references).await?;
-            (references, selection)
-        }
-        (None, Some(_)) => {
-            return Err(ApiError::too_large(format!(
-                "trades has more than {MAX_LISTED_TRADES} items"
-            )));
-        }
-        _ => return Err(ApiError::invalid("pass either counterparty or trades")),
-    };
-    let numbers = Vec::from_iter(selection.iter().filter_map(|selected| match selected {
-        Ok(SelectedTrade::Pending(number)) => Some(*number),
-        _ => None,
-    }));
-    let holds_incomplete =
-        instruction == Instruction::Cancel && is_recovering(&state, &node).await?;
-    let results = send_instructions(&node, (instruction, start), numbers.clone()).await?;
-    if holds_incomplete {
-        // See `commands::execute_request`.
-        let incomplete = numbers.into_iter().zip(&results);
-        let incomplete =
-            incomplete.filter(|(_, result)| **result == Ok(InstructionResult::Applied));
-        let numbers = incomplete.map(|(number, _)| number).collect();
-        send_instructions(&node, (Instruction::Hold, start), numbers).await?;
+    let (references, counterparty, (mut selection, unaccepted)) =
+        match (request.counterparty, request.trades) {
+            (Some(bic), None) => {
+                let unknown = ApiError::invalid(format!("counterparty {bic:?} is not a member"));
+                let member =
+                    state.convert(&node, bic, |names, bic: &String| names.find_member(bic));
+                let member = member.await?.ok_or(unknown)?;
+                state.order.record_changes(
+                    &[Change::from_selection(member, instruction, position)],
+                    position,
+                )?;
+                (
+                    Vec::new(),
+                    Some(member),
+                    select_counterparty_trades(&node, (instruction, start), member).await?,
+                )
+            }
+            (None, Some(references)) if references.len() <= MAX_LISTED_TRADES => {
+                let selection =
+                    select_listed_trades(&state, &node, (instruction, start), &references).await?;
+                (references, None, selection)
+            }
+            (None, Some(_)) => {
+                return Err(ApiError::too_large(format!(
+                    "trades has more than {MAX_LISTED_TRADES} items"
+                )));
+            }
+            _ => return Err(ApiError::invalid("pass either counterparty or trades")),
+        };
+    let (request, mut results) = ((instruction, start), vec![None; selection.len()]);
+    if instruction == Instruction::Hold {
+        // These can settle first, and millions of queued trades take many seconds.
+        instruct_pending_trades(&state, &node, request, &selection, &mut results).await?;
     }
-    let mut results = results.into_iter();
+    unaccepted.instruct_selected(&node, request, counterparty, &mut selection).await?;
+    instruct_pending_trades(&state, &node, request, &selection, &mut results).await?;
     wait_for_own_commands(&node).await;
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
-    for selected in selection {
+    for (selected, result) in selection.into_iter().zip(results) {
         let reference = references.next();
         let result = selected.and_then(|selected| match selected {
-            SelectedTrade::Pending(_) => results.next().unwrap_or(Err(SKIPPED)),
+            SelectedTrade::Pending(_) => result.unwrap_or(Err(SKIPPED)),
             SelectedTrade::Queued(_) if instruction == Instruction::Cancel => {
                 report.withdrawn_count += 1;
                 Ok(InstructionResult::Cancelled)
@@ -109,6 +106,33 @@ pub(super) async fn instruct_trades(
         }
     }
     Ok(Json(report))
+}
+
+/// Instructs each pending trade of `selection` that has no item in `results` yet, and sets that item.
+async fn instruct_pending_trades(
+    state: &ApiState,
+    node: &MemberNode,
+    request @ (instruction, start): (Instruction, RequestStart),
+    selection: &Selection,
+    results: &mut [Option<TradeResult>],
+) -> Result<(), ApiError> {
+    let open = selection.iter().zip(results).filter_map(|item| match item {
+        (Ok(SelectedTrade::Pending(number)), result @ None) => Some((*number, result)),
+        _ => None,
+    });
+    let (numbers, open_results): (Vec<_>, Vec<_>) = open.unzip();
+    let holds_incomplete = instruction == Instruction::Cancel && is_recovering(state, node).await?;
+    let results = send_instructions(node, request, numbers.clone()).await?;
+    if holds_incomplete {
+        // See `commands::execute_request`.
+        let incomplete = numbers.into_iter().zip(&results);
+        let incomplete =
+            incomplete.filter(|(_, result)| **result == Ok(InstructionResult::Applied));
+        let numbers = incomplete.map(|(number, _)| number).collect();
+        send_instructions(node, (Instruction::Hold, start), numbers).await?;
+    }
+    open_results.into_iter().zip(results).for_each(|(open, result)| *open = Some(result));
+    Ok(())
 }
 
 /// Returns one result for each of `numbers`.

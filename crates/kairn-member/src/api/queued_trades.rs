@@ -3,7 +3,7 @@
 //! Such a trade has no number to instruct, and could be accepted and settle right after the pause. The
 //! ledger rejects its row instead, and every later one with its id. That is final.
 
-use kairn_protocol::{RULES_5, TradeDate, TradeId, TradeNumber};
+use kairn_protocol::{MemberId, RULES_5, TradeDate, TradeId, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 
@@ -73,6 +73,7 @@ impl QueuedTrades {
         self,
         node: &MemberNode,
         start: RequestStart,
+        counterparty: Option<MemberId>,
         selection: &mut Selection,
     ) -> Result<(), ApiError> {
         let subjects = collect_queued_subjects(selection);
@@ -91,7 +92,8 @@ impl QueuedTrades {
             ApiError::outcome_unknown("some queued trades have no answer; repeat the request")
         })?;
         let withdrawn = result.map_err(ApiError::outcome_unknown)?;
-        let pending = node.scan_books(move |books| find_numbers(books, &subjects)).await;
+        let pending =
+            node.scan_books(move |books| find_numbers(books, &subjects, counterparty)).await;
         for selected in selection {
             if let Ok(SelectedTrade::Queued(subject)) = *selected {
                 match pending.get(&subject) {
@@ -120,12 +122,14 @@ pub(super) async fn wait_for_accepted_trades(node: &MemberNode) -> Result<(), Ap
     Ok(())
 }
 
-/// Returns the number of each pending trade among `subjects`.
+/// Returns the number of each pending trade among `subjects`, with `counterparty` if that is present.
 pub(super) fn find_numbers(
     books: &Books,
     subjects: &FxHashSet<TradeSubject>,
+    counterparty: Option<MemberId>,
 ) -> FxHashMap<TradeSubject, TradeNumber> {
     let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
+    let trades = trades.filter(|it| counterparty.is_none_or(|id| id == it.terms.counterparty));
     let numbers = trades.map(|it| (TradeSubject::new(it.trade_date, &it.trade_id), it.number));
     numbers.filter(|(subject, _)| subjects.contains(subject)).collect()
 }

@@ -40,11 +40,11 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 type ParsedReference = (TradeId, Option<TradeDate>);
 
 /// The trades without a number that an instruction may apply to.
-enum UnacceptedTrades {
+pub(super) enum UnacceptedTrades {
     /// For a cancellation.
     Rows(QueuedTrades),
     /// For a hold or a release.
-    Ids { ids: Vec<DatedId>, counterparty: Option<MemberId> },
+    Ids(Vec<DatedId>),
     /// Queued trades that the instruction selects, and cannot apply to.
     Failing(Vec<DatedId>),
 }
@@ -63,19 +63,21 @@ impl UnacceptedTrades {
     fn list_ids(&self) -> Vec<DatedId> {
         match self {
             Self::Rows(rows) => rows.list_ids(),
-            Self::Ids { ids, .. } | Self::Failing(ids) => ids.clone(),
+            Self::Ids(ids) | Self::Failing(ids) => ids.clone(),
         }
     }
 
-    async fn instruct_selected(
+    /// `counterparty` is the one for which the trades were selected, if any.
+    pub async fn instruct_selected(
         self,
         node: &MemberNode,
         request @ (_, start): (Instruction, RequestStart),
+        counterparty: Option<MemberId>,
         selection: &mut Selection,
     ) -> Result<(), ApiError> {
         match self {
-            Self::Rows(rows) => rows.withdraw_selected(node, start, selection).await,
-            Self::Ids { ids, counterparty } => {
+            Self::Rows(rows) => rows.withdraw_selected(node, start, counterparty, selection).await,
+            Self::Ids(ids) => {
                 instruct_selected_ids(node, request, ids, counterparty, selection).await
             }
             Self::Failing(_) => {
@@ -122,13 +124,13 @@ async fn resolve_references(
     Ok(results.into_iter().map(|result| result.map(|(selected, _)| selected)).collect())
 }
 
-/// Like [`resolve_references`], but it also instructs those that are not accepted.
+/// Like [`resolve_references`], but it also finds those that are not accepted.
 pub(super) async fn select_listed_trades(
     state: &ApiState,
     node: &MemberNode,
-    request @ (instruction, start): (Instruction, RequestStart),
+    (instruction, start): (Instruction, RequestStart),
     references: &[TradeReference],
-) -> Result<Selection, ApiError> {
+) -> Result<(Selection, UnacceptedTrades), ApiError> {
     let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
     let (unaccepted, keys) = if instruction == Instruction::Cancel {
         (UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?), keys)
@@ -143,11 +145,10 @@ pub(super) async fn select_listed_trades(
             // It may have left the outbox just before the search.
             wait_for_accepted_trades(node).await?;
         }
-        (UnacceptedTrades::Ids { ids, counterparty: None }, keys)
+        (UnacceptedTrades::Ids(ids), keys)
     };
-    let mut selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
-    unaccepted.instruct_selected(node, request, &mut selection).await?;
-    Ok(selection)
+    let selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
+    Ok((selection, unaccepted))
 }
 
 /// Returns the id of the trade of `reference` if that is not accepted, with the rows to withdraw.
@@ -180,16 +181,16 @@ pub(super) async fn find_unaccepted_trade(
     }
 }
 
-/// Returns the trades with `counterparty`, and instructs those that are not accepted.
+/// Returns the trades with `counterparty`, and instructs the rejected ones.
 pub(super) async fn select_counterparty_trades(
     node: &MemberNode,
     request @ (instruction, start): (Instruction, RequestStart),
     counterparty: MemberId,
-) -> Result<Selection, ApiError> {
+) -> Result<(Selection, UnacceptedTrades), ApiError> {
     let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
     let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
         let ids = instruct_rejected_rows(node, request, counterparty).await?;
-        UnacceptedTrades::Ids { ids, counterparty: Some(counterparty) }
+        UnacceptedTrades::Ids(ids)
     } else if instruction == Instruction::Release {
         UnacceptedTrades::Failing(Vec::new())
     } else if instruction == Instruction::Cancel
@@ -206,7 +207,7 @@ pub(super) async fn select_counterparty_trades(
     let mut subjects = FxHashSet::from_iter(ids.map(|(date, id)| TradeSubject::new(date, &id)));
     let select = move |books: &Books| {
         if !subjects.is_empty() {
-            let pending = find_numbers(books, &subjects);
+            let pending = find_numbers(books, &subjects, None);
             subjects.retain(|subject| !pending.contains_key(subject));
         }
         let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
@@ -215,13 +216,12 @@ pub(super) async fn select_counterparty_trades(
             .map(|it| SelectedTrade::Pending(it.number));
         pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
     };
-    let mut selection = node.scan_books(select).await;
+    let selection = node.scan_books(select).await;
     if instruction == Instruction::Cancel {
         // The selection may include that submission's trades, and a cancellation is final.
         node.context().order.check_no_later_submission(&start, node.node_epoch(), counterparty)?;
     }
-    unaccepted.instruct_selected(node, request, &mut selection).await?;
-    Ok(selection)
+    Ok((selection, unaccepted))
 }
 
 fn parse_reference(reference: &TradeReference) -> Result<ParsedReference, ApiError> {

@@ -1,10 +1,10 @@
 //! Holds and releases of trades that are still queued.
 
-use kairn_protocol::{Command, Parameters};
+use kairn_protocol::{Command, MemberId, Parameters, Query};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 
-use crate::{fixture::*, process_fixture::*, request_order::*};
+use crate::{fixture::*, process_fixture::*, proxy::*, request_order::*};
 
 fn build_request(action: &str, trade_id: &str) -> Value {
     json!({ "action": action, "trade_id": trade_id })
@@ -123,6 +123,80 @@ async fn delayed_cancellation_without_a_date_withdraws_no_trade_of_another_date(
     queue_trade_of_yesterday(&fixture, &buyer, "T").await;
     let (_, report) = send_request(delayed).await;
     assert_eq!([&report["withdrawn_count"], &report["failed_count"]], [0, 1], "{report}");
+}
+
+/// Starts the buyer, with a gate for its queries and a queued trade `T`.
+async fn start_gated_buyer(fixture: &ProcessFixture) -> (MemberProcess, QueryGate) {
+    let query_gate = QueryGate::default();
+    let gates = (PageGate::default(), query_gate.clone());
+    let config = start_gated_proxy(fixture, BUYER, |_| {}, gates, |_| true).await;
+    let buyer = MemberProcess::start(config).await;
+    fill_paused_batch(fixture, &buyer, &["T".to_owned()]).await;
+    (buyer, query_gate)
+}
+
+/// Sends a bulk instruction, and runs `step` between its marks and its search for accepted ids.
+async fn instruct_around_step(
+    (buyer, query_gate): (&MemberProcess, &QueryGate),
+    request: Value,
+    step: impl Future<Output = ()>,
+) -> Value {
+    let (sender, mut queries) = tokio::sync::mpsc::unbounded_channel();
+    *query_gate.lock() = Some(sender);
+    let run_step = async {
+        let _guard = loop {
+            if let (Query::TradeDates { .. }, guard) = queries.recv().await.unwrap() {
+                break guard;
+            }
+        };
+        drop((query_gate.lock().take(), queries));
+        step.await
+    };
+    tokio::join!(confirm_request(buyer, "instructions", request), await_bounded(run_step)).0
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_release_that_lets_a_queued_trade_settle_counts_as_applied() {
+    let fixture = ProcessFixture::start_today().await;
+    let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    confirm_request(&buyer, "commands", build_request("hold", "T")).await;
+    let trades = [json!({ "trade_id": "T", "trade_date": fixture.date.to_string() })];
+    let request = json!({ "instruction": "release", "trades": trades });
+    let settle_trade = async {
+        accept_queued_trades(&fixture, &buyer).await;
+        let resumption = Command::SetPaused { is_paused: false };
+        fixture.connect("operator").execute(&resumption).await.unwrap();
+        wait_for_state(&buyer.api, "T", kairn_member::api::types::TradeState::Settled).await;
+    };
+    let report = instruct_around_step((&buyer, &query_gate), request, settle_trade).await;
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [1, 0], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_hold_of_pending_trades_does_not_wait_for_the_queued_ones() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    let request = json!({ "instruction": "hold", "counterparty": get_bic(SELLER) });
+    let check_hold = async { assert!(is_held(&buyer, "ACCEPTED").await) };
+    let report = instruct_around_step((&buyer, &query_gate), request, check_hold).await;
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn release_for_a_counterparty_skips_an_id_that_is_accepted_with_another() {
+    let (fixture, third) = (ProcessFixture::start_today().await, MemberId(2));
+    let admission = Command::AdmitMembers(vec![create_admission(third)]);
+    fixture.connect("operator").execute(&admission).await.unwrap();
+    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    let mut trade = fixture.create_trade("T", 1);
+    trade.seller = get_bic(third);
+    confirm_request(&buyer, "trades?timeout_ms=100", json!({ "trades": [trade] })).await;
+    confirm_request(&buyer, "commands", build_request("hold", "T")).await;
+    let request = json!({ "instruction": "release", "counterparty": get_bic(third) });
+    let acceptance = accept_queued_trades(&fixture, &buyer);
+    instruct_around_step((&buyer, &query_gate), request, acceptance).await;
+    assert!(is_held(&buyer, "T").await);
 }
 
 async fn queue_trade_of_yesterday(fixture: &ProcessFixture, buyer: &MemberProcess, trade_id: &str) {
