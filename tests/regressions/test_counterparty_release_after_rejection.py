@@ -25,7 +25,7 @@ def hold_and_release_counterparty(network, is_rejected):
 
 def test_release_for_a_counterparty_lifts_the_hold_of_a_rejected_row(network):
     status = hold_and_release_counterparty(network, is_rejected=True)
-    assert (status == "settled"), ("the trade is held after the release")
+    assert status == "settled", "the trade is held after the release"
 
 
 def test_release_for_a_counterparty_lifts_the_hold_of_an_accepted_row(network):

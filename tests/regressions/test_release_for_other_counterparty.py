@@ -45,7 +45,7 @@ def release_other_counterparty(network, has_wrong_row):
 
 def test_release_for_another_counterparty_keeps_the_hold_of_the_same_id(network):
     status = release_other_counterparty(network, has_wrong_row=True)
-    assert (status == "pending"), ("the held trade settled")
+    assert status == "pending", "the held trade settled"
 
 
 def test_release_for_another_counterparty_keeps_the_hold_of_another_id(network):
