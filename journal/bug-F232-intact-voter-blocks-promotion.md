@@ -18,7 +18,7 @@ have the best log. Without the permission it gives no floors, and names the opti
 
 A poll's reply has a new field, `learners`, because a replica with an empty disk must decide before it copies the log. The decision to promote moved to `kairn-coordinator/src/promotion.rs`, so that the model runs it.
 
-The rejoin model got the case first, and stalled. It now holds for eight combinations of current, old, empty and rehearsed disks with two restarts (112,884 states), and on random paths with five replicas:
+The rejoin model got the case first, and stalled. It now holds for eight combinations of current, old, empty and rehearsed disks with two restarts, and on random paths with five replicas:
 no two leaders commit different entries, and the committed entry survives even if only the learner has it.
 
 **Rejected.** Promoting without the permission or a new epoch: the voter's disk may be old, and the lost voter and the learner may have been a quorum since. Taking the learners from `network.toml`: a replica that the log lacks

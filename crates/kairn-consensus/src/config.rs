@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
+use kairn_coordinator::promotion::RestoredReplicas;
 use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct ConsensusConfig {
     /// Replicas that the operator declares permanently dead, so that a restart of the whole cluster
     /// does not wait for them. Each counts as a lost disk, and its calls are refused.
     pub lost_replicas: BTreeSet<ReplicaId>,
+    /// What a restore has recorded, if this replica has had one.
+    pub restored_replicas: Option<RestoredReplicas>,
     /// From this Unix time on, empty disks everywhere are a lost majority and not a new cluster.
     pub bootstrap_deadline_ms: u64,
     /// How long a replica whose log names no other voter waits before it starts to write.
@@ -39,6 +42,7 @@ impl ConsensusConfig {
             genesis_voters,
             seed_replicas: BTreeSet::new(),
             lost_replicas: BTreeSet::new(),
+            restored_replicas: None,
             bootstrap_deadline_ms: u64::MAX,
             sole_voter_delay: Duration::ZERO,
             directory,

@@ -24,7 +24,8 @@ pub(crate) async fn promote_learners(
     if !node.rejoin.lock().reaches_log_floor(own_report.last_log_id) {
         return Ok(Vec::new());
     }
-    match plan_promotion(node.config.replica_id, &own_report, reports, &node.config.lost_replicas) {
+    let step = plan_promotion(node.rejoin.lock().get_config(), &own_report, reports);
+    match step {
         PromotionStep::StartRaft => {}
         PromotionStep::WaitFor(pending_ids) => return Ok(pending_ids),
         PromotionStep::Append { ballot, voters } => {

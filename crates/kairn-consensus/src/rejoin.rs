@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_coordinator::{
-    promotion::find_promoted_voters,
+    promotion::{find_promoted_voters, has_remaining_majority},
     rejoin::{Blocker, Floors, LogId, PollOutcome, Report},
 };
 use kairn_protocol::ReplicaId;
@@ -56,6 +56,7 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
         if node.rejoin.lock().has_accepted_loss() {
             prepare_new_epoch(node).await?;
         }
+        warn_without_majority(node);
         set_blocker(node, "catching up with the leader".to_owned());
         let raft = node.start_raft().await?;
         tokio::select! {
@@ -83,6 +84,19 @@ async fn prepare_new_epoch(node: &Node) -> io::Result<()> {
         }
         set_blocker(node, format!("waiting until replicas {pending_ids:?} accept the loss too"));
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn warn_without_majority(node: &Node) {
+    let (report, lost_replicas) = (build_report(node), &node.config.lost_replicas);
+    if !has_remaining_majority(&report.voter_sets, lost_replicas)
+        && find_promoted_voters(&report, node.rejoin.lock().get_config()).is_none()
+    {
+        tracing::warn!(
+            voters = ?report.voter_sets,
+            ?lost_replicas,
+            "lost_replicas leaves no majority of this log's voters, so they can elect no leader"
+        );
     }
 }
 
@@ -151,7 +165,7 @@ async fn wait_until_rejoined(node: &Node) -> Result<(), FatalError> {
 
 /// Returns the voters of `report`, and its learners if no leader can be elected without them.
 fn list_named_replicas(node: &Node, report: &Report) -> BTreeSet<ReplicaId> {
-    let promoted_voters = find_promoted_voters(report, &node.config.lost_replicas);
+    let promoted_voters = find_promoted_voters(report, node.rejoin.lock().get_config());
     report.voter_sets.iter().chain(&promoted_voters).flatten().copied().collect()
 }
 

@@ -69,6 +69,7 @@ impl Consensus {
             genesis_voters: config.genesis_voters.clone(),
             added_replicas: &config.seed_replicas - &config.genesis_voters,
             lost_replicas: config.lost_replicas.clone(),
+            restored_replicas: config.restored_replicas.clone(),
         });
         let arguments = (environment.clone(), config.directory.clone());
         let read_stored = move || read_generations(&arguments.0, &arguments.1);

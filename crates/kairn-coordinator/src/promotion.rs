@@ -7,8 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::ReplicaId;
+use serde::{Deserialize, Serialize};
 
-use crate::rejoin::{Ballot, Report, compute_epoch};
+use crate::rejoin::{Ballot, LogId, RejoinConfig, Report, compute_epoch};
+
+/// The ledger's replicas as of the committed entry `log_id`, at which a backup ends. Raft's membership may
+/// still lack a new replica there, or have a removed one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RestoredReplicas {
+    pub log_id: LogId,
+    pub ids: BTreeSet<ReplicaId>,
+}
 
 /// The next step of a replica that has accepted the loss, and whose log reaches its floor.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,33 +30,35 @@ pub enum PromotionStep {
     Append { ballot: Ballot, voters: BTreeSet<ReplicaId> },
 }
 
-fn has_remaining_majority(
+/// Returns whether a majority of each of `voter_sets` is outside `lost_replicas`.
+pub fn has_remaining_majority(
     voter_sets: &[BTreeSet<ReplicaId>],
     lost_replicas: &BTreeSet<ReplicaId>,
 ) -> bool {
     voter_sets.iter().all(|voters| (voters - lost_replicas).len() > voters.len() / 2)
 }
 
-/// Returns the voters and the learners of `report`, if a majority remains of both together, but not of
-/// the voters.
-pub fn find_promoted_voters(
-    report: &Report,
-    lost_replicas: &BTreeSet<ReplicaId>,
-) -> Option<BTreeSet<ReplicaId>> {
-    let voters = report.voter_sets.last()? | &report.learners;
-    let is_needed = !has_remaining_majority(&report.voter_sets, lost_replicas)
-        && has_remaining_majority(std::slice::from_ref(&voters), lost_replicas);
-    is_needed.then_some(voters)
+/// If no majority of the voters of `report` remains, returns a set of which one does: the voters and the
+/// learners, or else the ledger's replicas. Every replica that finds a set for one log finds the same.
+pub fn find_promoted_voters(report: &Report, config: &RejoinConfig) -> Option<BTreeSet<ReplicaId>> {
+    if has_remaining_majority(&report.voter_sets, &config.lost_replicas) {
+        return None;
+    }
+    let members = report.voter_sets.last()? | &report.learners;
+    let restored =
+        config.restored_replicas.as_ref().filter(|it| Some(it.log_id) == report.last_log_id);
+    let mut candidates = [members].into_iter().chain(restored.map(|it| it.ids.clone()));
+    candidates.find(|it| has_remaining_majority(std::slice::from_ref(it), &config.lost_replicas))
 }
 
 /// The remaining replica with the best log appends the entry, and the others wait for it.
 pub fn plan_promotion(
-    own_id: ReplicaId,
+    config: &RejoinConfig,
     own_report: &Report,
     peer_reports: &BTreeMap<ReplicaId, Report>,
-    lost_replicas: &BTreeSet<ReplicaId>,
 ) -> PromotionStep {
-    let Some(voters) = find_promoted_voters(own_report, lost_replicas) else {
+    let (own_id, lost_replicas) = (config.replica_id, &config.lost_replicas);
+    let Some(voters) = find_promoted_voters(own_report, config) else {
         return PromotionStep::StartRaft;
     };
     let remaining = &voters - lost_replicas;

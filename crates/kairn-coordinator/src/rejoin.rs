@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kairn_protocol::{LogIndex, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::promotion::find_promoted_voters;
+use crate::promotion::{RestoredReplicas, find_promoted_voters};
 
 /// The terms of history epoch `n` start at `n` times this.
 const TERMS_PER_EPOCH: u64 = 1_000_000;
@@ -163,6 +163,7 @@ pub struct RejoinConfig {
     pub added_replicas: BTreeSet<ReplicaId>,
     /// Replicas that the operator declares permanently dead. Each counts as a lost disk.
     pub lost_replicas: BTreeSet<ReplicaId>,
+    pub restored_replicas: Option<RestoredReplicas>,
 }
 
 /// Why a poll gave no floors.
@@ -235,6 +236,10 @@ impl Rejoin {
     /// `time_ms`, the current Unix time, distinguishes the new epoch from those of the lost disks.
     pub fn allow_lost_majority(&mut self, time_ms: u64) {
         self.allowed_epoch = Some(MIN_LATER_EPOCH.max(time_ms / 1000));
+    }
+
+    pub fn get_config(&self) -> &RejoinConfig {
+        &self.config
     }
 
     pub fn has_accepted_loss(&self) -> bool {
@@ -329,7 +334,7 @@ impl Rejoin {
             required.extend(later);
         }
         // Only a new epoch can then have a leader, and a learner may have the best log.
-        let promoted_voters = find_promoted_voters(best, &self.config.lost_replicas);
+        let promoted_voters = find_promoted_voters(best, &self.config);
         required.extend(promoted_voters.iter().flatten());
         required.retain(|&&id| id != own_id && !self.config.lost_replicas.contains(&id));
         let missing: Vec<_> =
@@ -356,8 +361,10 @@ impl Rejoin {
         {
             return Err(Blocker::RivalEpochs(voter_id));
         }
-        let learner_blocker = promoted_voters
-            .map(|_| Blocker::UnpromotedLearners(best.learners.iter().map(|id| id.0).collect()));
+        let learner_blocker = promoted_voters.map(|voters| {
+            let learners = voters.iter().filter(|id| voter_sets.iter().any(|it| !it.contains(id)));
+            Blocker::UnpromotedLearners(learners.map(|id| id.0).collect())
+        });
         if !is_new_cluster
             && !self.has_accepted_loss
             && let Some(blocker) = voter_sets

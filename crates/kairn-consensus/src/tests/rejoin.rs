@@ -4,7 +4,7 @@ use std::{
     time::Duration,
 };
 
-use kairn_coordinator::rejoin::compute_epoch;
+use kairn_coordinator::{promotion::RestoredReplicas, rejoin::compute_epoch};
 use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
 use kairn_protocol::ReplicaId;
 
@@ -648,6 +648,37 @@ async fn restore_counts_the_learners_at_any_order_of_starts_and_power_losses() {
             let (mut cluster, backup) = back_up_with_learners(voter_count, replica_count).await;
             restore_only(&mut cluster, &backup, ids, replica_count).await;
             check_promotion(&mut cluster, ids, replica_count, schedule).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_uses_the_ledgers_replicas_if_the_membership_lags() {
+    // The backup has no learner yet, or still has the voter 4, which the ledger has replaced.
+    for voters in [&[1, 2][..], &[1, 2, 4]] {
+        for ids in [[2, 3], [3, 2]] {
+            for schedule in iter_start_schedules() {
+                let mut cluster = Cluster::launch(2).await;
+                if voters.contains(&4) {
+                    cluster.start(4).await;
+                }
+                let leader = cluster.get_consensus(cluster.wait_for_leader().await).clone();
+                leader.set_membership(to_replica_ids(voters.iter().copied())).await.unwrap();
+                cluster.write(1).await;
+                cluster.check_convergence().await;
+                cluster.take_snapshot(1);
+                for &id in voters {
+                    cluster.kill(id).await;
+                }
+                let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+                restore_only(&mut cluster, &backup, &ids, 4).await;
+                for id in ids {
+                    let (log_id, ids) = (backup.point.log_id, to_replica_ids(1..=3));
+                    cluster.get_replica(id).config.restored_replicas =
+                        Some(RestoredReplicas { log_id, ids });
+                }
+                check_promotion(&mut cluster, &ids, 3, schedule).await;
+            }
         }
     }
 }

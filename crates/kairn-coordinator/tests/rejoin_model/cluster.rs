@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_coordinator::{
     generations::Generations,
-    promotion::{PromotionStep, plan_promotion},
+    promotion::{PromotionStep, RestoredReplicas, plan_promotion},
     rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report, compute_epoch},
 };
 use kairn_protocol::ReplicaId;
@@ -126,6 +126,8 @@ pub struct Cluster {
     pub restart_count: u8,
     /// This many of the first replicas are in `lost_replicas`. If any is, the last one begins as a learner.
     pub lost_count: usize,
+    /// Set only if the last replica is not even a learner, and so only the ledger has it.
+    restored_replicas: Option<RestoredReplicas>,
     mutation: Option<Mutation>,
     pub committed: Log,
     /// Per replica, the length of the committed log that was committed with its acknowledgement.
@@ -199,6 +201,7 @@ impl Cluster {
             other_process: None,
             restart_count: 0,
             lost_count: 0,
+            restored_replicas: None,
             mutation,
             committed: Log::new(),
             promised_lengths: vec![0; replica_count],
@@ -239,6 +242,19 @@ impl Cluster {
             self.replicas[id].has_lost_disk = disk == Disk::Empty;
             self.replicas[id].is_lost_majority_allowed = true;
             self.restart(id, disk);
+        }
+    }
+
+    /// Like [`Self::lose_half_of_voters`], but the others restore a backup in which only the ledger has the
+    /// last replica.
+    pub fn restore_before_learner(&mut self) {
+        self.lose_half_of_voters(Disk::Current, Disk::Current, false);
+        let log_id = get_last_log_id(&self.committed).unwrap();
+        let ids = (0..self.replicas.len()).map(to_replica_id).collect();
+        self.restored_replicas = Some(RestoredReplicas { log_id, ids });
+        for id in self.list_remaining_ids() {
+            self.replicas[id].has_lost_disk = true;
+            self.restart(id, Disk::Current);
         }
     }
 
@@ -480,6 +496,7 @@ impl Cluster {
             replica_id: to_replica_id(id),
             genesis_voters: (0..self.replicas.len()).map(to_replica_id).collect(),
             lost_replicas: self.list_lost_replicas(),
+            restored_replicas: self.restored_replicas.clone(),
             ..RejoinConfig::default()
         });
         let replica = &mut self.replicas[id];
@@ -524,7 +541,7 @@ impl Cluster {
             vote: replica.vote,
             last_log_id: replica.get_last_log_id(),
             voter_sets: has_membership.then_some(voters).into_iter().collect(),
-            learners: learner.into_iter().collect(),
+            learners: learner.into_iter().filter(|_| self.restored_replicas.is_none()).collect(),
             has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
             is_active_leader: matches!(replica.role, Role::Leader(_))
@@ -542,12 +559,8 @@ impl Cluster {
         self.replicas[id].vote = self.replicas[id].vote.max(vote);
         let own_report = self.build_report(id);
         if self.get_recovery(id).rejoin.reaches_log_floor(own_report.last_log_id) {
-            match plan_promotion(
-                to_replica_id(id),
-                &own_report,
-                &reports,
-                &self.list_lost_replicas(),
-            ) {
+            let config = self.get_recovery(id).rejoin.get_config();
+            match plan_promotion(config, &own_report, &reports) {
                 PromotionStep::StartRaft => {}
                 PromotionStep::WaitFor(_) => return,
                 PromotionStep::Append { ballot, .. } => {

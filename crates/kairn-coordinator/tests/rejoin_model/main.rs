@@ -84,7 +84,10 @@ impl Model for RejoinModel {
                 cluster.lose_half_of_voters(voter_disk, learner_disk, is_learner_promoted);
                 cluster
             };
-            return cases.map(create_state).into();
+            let mut states = Vec::from(cases.map(create_state));
+            cluster.restore_before_learner();
+            states.push(cluster);
+            return states;
         }
         if self.has_lost_majority {
             cluster.lose_majority();

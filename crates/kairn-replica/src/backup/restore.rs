@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_consensus::{ConsensusConfig, restore_log};
+use kairn_coordinator::promotion::RestoredReplicas;
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Digest, Genesis, ReplicaId};
 use kairn_storage::Chunk;
@@ -13,6 +14,7 @@ use super::{
     BackupSummary,
     commit_point::{CommitPoint, write_commit_point},
     directory::{BackupDirectory, is_directory_empty},
+    restored_replicas::write_restored_replicas,
     verify::{CopyPlan, FileSource},
 };
 use crate::{ReplicaConfig, ReplicaError, peer::FILE_READ_BYTES, snapshot::describe_snapshot};
@@ -116,6 +118,11 @@ pub async fn restore_backup(
     let log_id = restore_log(environment, &consensus_config, snapshot_point.as_ref(), pages)?;
     let end = CommitPoint { log_id, last_settled: copy.summary.settled_batch };
     write_commit_point(environment, config, end)?;
+    write_restored_replicas(
+        environment,
+        config,
+        &RestoredReplicas { log_id, ids: copy.replica_ids },
+    )?;
     if is_lost_majority_allowed {
         kairn_consensus::allow_lost_majority(&**file_system, &consensus_config.directory)?;
     }

@@ -1,12 +1,12 @@
 //! Completes a copy of the snapshot and the history, and proves that a replica can start from it.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_ledger::{SignatureCheck, prepare_entries};
 use kairn_protocol::{
-    BatchId, CertificateChain, Digest, EventBuffer, Genesis, HistoryEpochId, LogIndex,
+    BatchId, CertificateChain, Digest, EventBuffer, Genesis, HistoryEpochId, LogIndex, ReplicaId,
 };
 use kairn_storage::{Chunk, ChunkImport, Snapshot, SnapshotStore, StorageError, prepare_directory};
 
@@ -49,6 +49,8 @@ pub(super) struct VerifiedCopy {
     /// The snapshot's batch. The copy needs no later chunk.
     pub last_chunk: BatchId,
     pub summary: BackupSummary,
+    /// The ledger's replicas at the end of the log.
+    pub replica_ids: BTreeSet<ReplicaId>,
 }
 
 impl<'a> CopyPlan<'a> {
@@ -119,7 +121,10 @@ impl<'a> CopyPlan<'a> {
             settled_digest: chain.digest,
             accepted_trade_count: state.admission.accepted_trade_count(),
         };
-        Ok(VerifiedCopy { store, snapshot, last_chunk: snapshot_end.0.batch_id, summary })
+        let replica_ids =
+            state.admission.directory().list_replica_keys().iter().map(|it| it.id).collect();
+        let last_chunk = snapshot_end.0.batch_id;
+        Ok(VerifiedCopy { store, snapshot, last_chunk, summary, replica_ids })
     }
 
     /// Follows the digests back from `snapshot_end`, a chain and its log index, so that each chunk is
