@@ -21,4 +21,4 @@ Keeping the group open until its hold: a fence or a restart would send the rejec
 **Limits.** The hold follows the rejection by a round trip, and funding can select the trade meanwhile, as it can while the row is queued. A standby forgets the row if it restarts from a later checkpoint,
 which matters only if the active node failed between the rejection and its hold. A node that reads an old rejection again also holds a conflicting trade that was accepted after it.
 
-**Tests.** `tests/regressions/test_conflict_expires_while_queued.py`. No test covers the checkpoint's wait or the standby.
+**Tests.** `tests/regressions/test_conflict_expires_while_queued.py`. No test covers the checkpoint's wait. A standby's promotion after the hold, with and without a release, passed once on real processes.

@@ -1,9 +1,12 @@
 """A proxy of a member node's API that intercepts the first submission."""
 
 import threading
+import tomllib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
+
+import kairn
 
 
 def start_proxy(address, handle_first_submission):
@@ -35,3 +38,15 @@ def start_proxy(address, handle_first_submission):
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return server
+
+
+def submit_through_proxy(network, trades, handle_first_attempt):
+    path = network.get_config_path(network.buyer_node)
+    api = tomllib.loads(path.read_text())["api"]
+    token = (path.parent / api["token_file"]).read_text()
+    with start_proxy(api["listen_address"], handle_first_attempt) as proxy:
+        try:
+            with kairn.MemberClient(f"http://127.0.0.1:{proxy.server_port}", token) as client:
+                return client.submit_trades(trades)
+        finally:
+            proxy.shutdown()

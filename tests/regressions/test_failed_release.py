@@ -1,27 +1,12 @@
 """Under rules 4, a release fails behind a queued conflicting row, which the client then repeats."""
 
-import tomllib
 from contextlib import suppress
 
 import httpx
 import pytest
 from msgspec.structs import replace
 from running_network import KAIRN, Network, choose_first_port
-from submission_proxy import start_proxy
-
-import kairn
-
-
-def submit_through_proxy(network, trade, handle_first_attempt):
-    path = network.get_config_path(network.buyer_node)
-    api = tomllib.loads(path.read_text())["api"]
-    token = (path.parent / api["token_file"]).read_text()
-    with start_proxy(api["listen_address"], handle_first_attempt) as proxy:
-        try:
-            with kairn.MemberClient(f"http://127.0.0.1:{proxy.server_port}", token) as client:
-                return client.submit_trades([trade])[0]
-        finally:
-            proxy.shutdown()
+from submission_proxy import submit_through_proxy
 
 
 @pytest.mark.parametrize("has_release", [True, False])
@@ -50,7 +35,7 @@ def test_retry_reports_its_hold_after_a_failed_release(tmp_path, has_release):
         network.run_command("operator", "parameters", "--max-batch-trades=4096")
         with network.connect_member(network.seller) as seller:
             seller.submit_trades(replace(trade, trade_id=f"T{it}") for it in range(4096))
-        result = submit_through_proxy(network, replace(trade, amount=99), handle_first_attempt)
+        [result] = submit_through_proxy(network, [replace(trade, amount=99)], handle_first_attempt)
         network.wait_for_batches(2)
         with network.connect_buyer() as buyer:
             assert buyer.get_trade("T0").pending.is_held_for_conflict

@@ -1,11 +1,9 @@
 """The node cannot tell whether a conflicting row or the release of its trade came first."""
 
-import tomllib
-
 import pytest
 from local_network import check_equal
 from msgspec.structs import replace
-from submission_proxy import start_proxy
+from submission_proxy import submit_through_proxy
 
 import kairn
 
@@ -21,18 +19,6 @@ def submit_pending_trades(network, trade_count):
         seller.submit_trades(replace(trade, trade_id=f"T{it}") for it in range(trade_count))
     network.wait_for_check(lambda: network.run_command("trade", "T0", "--as", network.buyer))
     return trade
-
-
-def submit_through_proxy(network, trades, handle_first_attempt):
-    path = network.get_config_path(network.buyer_node)
-    api = tomllib.loads(path.read_text())["api"]
-    token = (path.parent / api["token_file"]).read_text()
-    with start_proxy(api["listen_address"], handle_first_attempt) as proxy:
-        try:
-            with kairn.MemberClient(f"http://127.0.0.1:{proxy.server_port}", token) as client:
-                return client.submit_trades(trades)
-        finally:
-            proxy.shutdown()
 
 
 def restart_buyer(network):
