@@ -266,8 +266,6 @@ async fn only_dates_of_the_window_up_to_the_activation_wait_for_the_stream() {
 /// Leaves `"T1 "` and `"T2 "` in the seller's outbox behind a full batch, and starts its process.
 async fn start_with_queued_padded_ids(fixture: &ProcessFixture) -> MemberProcess {
     let operator = fixture.connect("operator");
-    let first_close_ms = fixture.network.genesis.time_ms + 3_600_000;
-    operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
     submit_as_written(fixture, &["T0"]).await;
     let parameters =
         Parameters { max_batch_trades: 1, ..fixture.network.genesis.parameters.clone() };
@@ -304,7 +302,7 @@ async fn drain_outbox(fixture: &ProcessFixture, process: &MemberProcess) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn repeat_of_a_queued_padded_id_is_not_rejected() {
-    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let fixture = ProcessFixture::start_today_without_close(3).await;
     let seller = start_with_queued_padded_ids(&fixture).await;
     let trade_ids = ["T1 ", "T1", "T3 "];
     assert_eq!(submit_ids(&fixture, &seller, &trade_ids).await, [Unknown, Rejected, Rejected]);
@@ -314,7 +312,7 @@ async fn repeat_of_a_queued_padded_id_is_not_rejected() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queued_padded_id_that_the_network_rejects_leaves_its_id_free() {
-    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let fixture = ProcessFixture::start_today_without_close(3).await;
     let seller = start_with_queued_padded_ids(&fixture).await;
     let operator = fixture.connect("operator");
     let set_suspension = async |is_suspended| {
@@ -330,7 +328,7 @@ async fn queued_padded_id_that_the_network_rejects_leaves_its_id_free() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn failback_drops_a_queued_padded_id_that_the_standby_submitted_without_padding() {
-    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let fixture = ProcessFixture::start_today_without_close(3).await;
     let seller = start_with_queued_padded_ids(&fixture).await;
     let _buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
     request_rules_4(&fixture).await;

@@ -91,6 +91,14 @@ impl ProcessFixture {
     }
 
     pub async fn start_with_rules(start_time_ms: u64, rules_version: u32) -> Self {
+        Self::start_with_schedule(start_time_ms, rules_version, start_time_ms).await
+    }
+
+    async fn start_with_schedule(
+        start_time_ms: u64,
+        rules_version: u32,
+        first_close_ms: u64,
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -129,7 +137,7 @@ impl ProcessFixture {
             clock_offset_ms,
             replica_shutdown,
         };
-        provision_network(|name| fixture.connect(name), start_time_ms).await;
+        provision_network(|name| fixture.connect(name), first_close_ms).await;
         fixture
     }
 
@@ -139,8 +147,13 @@ impl ProcessFixture {
     }
 
     pub async fn start_today_with_rules(rules_version: u32) -> Self {
-        let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
-        Self::start_with_rules(today.to_time_ms() + kairn_protocol::DAY_MS / 2, rules_version).await
+        Self::start_with_rules(get_noon_ms(), rules_version).await
+    }
+
+    /// The first batch closes after an hour. Before rules 4, postponing a close that is due can be too late.
+    pub async fn start_today_without_close(rules_version: u32) -> Self {
+        let start_time_ms = get_noon_ms();
+        Self::start_with_schedule(start_time_ms, rules_version, start_time_ms + 3_600_000).await
     }
 
     pub fn connect(&self, name: &str) -> Client {
@@ -214,6 +227,11 @@ impl Drop for ProcessFixture {
     fn drop(&mut self) {
         self.replica_shutdown.cancel();
     }
+}
+
+fn get_noon_ms() -> u64 {
+    let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+    today.to_time_ms() + kairn_protocol::DAY_MS / 2
 }
 
 /// Each call has its own port below the ephemeral range, so that no other socket takes it first.

@@ -278,7 +278,11 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
-                Command::Revoke { .. } if self.holds_trades && !has_key => {}
+                // A node decides that only before rules 4, but the command can reach the log later.
+                Command::Revoke { .. }
+                    if self.holds_trades
+                        && !has_key
+                        && history.first_rules_4_batch != Some(BatchId(0)) => {}
                 // It is no answer to its key, so the member repeats it.
                 Command::Withdraw(_)
                     if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {
