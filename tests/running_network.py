@@ -100,6 +100,13 @@ class Network(LocalNetwork):
     def wait_for_member(self, bic):
         self.wait_for_check(lambda: self.run_command("balances", "--as", bic))
 
+    def rebuild_trusting_members(self):
+        """Follow steps 3 to 5 of the loss runbook for the buyer and the seller."""
+        for bic, counterparty in [(self.buyer, self.seller), (self.seller, self.buyer)]:
+            self.rebuild_member(bic)
+            with self.connect_member(bic) as member:
+                member.set_agreements({counterparty: "unlimited"}, mode="trusted")
+
     def rebuild_member(self, bic):
         """Start the stopped node of `bic` on an empty data directory."""
         shutil.rmtree(self.get_data_directory(f"members/{bic}"))

@@ -25,14 +25,10 @@ def test_runbook_keeps_a_trade_that_was_queued_at_the_backup(network):
 
     network.restore_replicas("backup")
     network.run_command("operator", "parameters", "--max-pending-trades=400")
-    pairs = [(network.buyer, network.seller), (network.seller, network.buyer)]
-    for bic, counterparty in pairs:
-        network.rebuild_member(bic)
-        with network.connect_member(bic) as member:
-            member.set_agreements({counterparty: "unlimited"}, mode="trusted")
+    network.rebuild_trusting_members()
     times_and_trades = zip(acceptance_times_ms, trades, strict=True)
     lost_trades = [trade for time_ms, trade in times_and_trades if time_ms >= announced_time_ms]
-    for bic, _ in pairs:
+    for bic in (network.buyer, network.seller):
         with network.connect_member(bic) as member:
             member.submit_trades(lost_trades)
         network.run_command("funding", "resume", "--as", bic)

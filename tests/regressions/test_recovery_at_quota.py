@@ -9,10 +9,7 @@ def test_queued_trades_leave_the_outbox_before_the_recovery_ends(network, remedy
     network.run_command("operator", "parameters", "--max-pending-trades=4")
     network.run_command("backup", "backup")
     network.restore_replicas("backup")
-    for bic, counterparty in [(network.buyer, network.seller), (network.seller, network.buyer)]:
-        network.rebuild_member(bic)
-        with network.connect_member(bic) as member:
-            member.set_agreements({counterparty: "unlimited"}, mode="trusted")
+    network.rebuild_trusting_members()
     first, second = network.create_trade("T1"), network.create_trade("T2")
     with network.connect_buyer() as buyer, network.connect_member(network.seller) as seller:
         buyer.submit_trade(first)

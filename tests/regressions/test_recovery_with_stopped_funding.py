@@ -4,10 +4,7 @@
 def test_trade_on_trust_settles_after_the_runbook_with_stopped_funding(network):
     network.run_command("backup", "backup")
     network.restore_replicas("backup")
-    for bic, counterparty in [(network.buyer, network.seller), (network.seller, network.buyer)]:
-        network.rebuild_member(bic)
-        with network.connect_member(bic) as member:
-            member.set_agreements({counterparty: "unlimited"}, mode="trusted")
+    network.rebuild_trusting_members()
     network.run_command("authorise", "EUR", 1000, "--idempotency-key=cap", "--as", network.buyer)
     network.run_command("funding", "finish-recovery", "--as", network.buyer)
     network.run_command("funding", "resume", "--as", network.seller)

@@ -216,6 +216,7 @@ fn new_trade_leaves_the_shortfall_with_the_suspension_of_its_counterparty() {
         for batch_count in 0..6 {
             let current = compute_current(&network, &read_books(&network, BUYER), None);
             assert_eq!(current.amounts, expected, "after {batch_count} batches");
+            assert_eq!(compute_current(&network, &read_books(&network, SELLER), None).amounts, []);
             run_batch(&mut network);
         }
     }

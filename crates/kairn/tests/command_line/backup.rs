@@ -450,10 +450,7 @@ fn a_repeat_completes_an_interrupted_backup_and_silently_replaces_damaged_files(
     for name in ["manifest", "network", "history/000000000001.chunk"] {
         workspace.write_file(&format!("backup/{name}"), "damaged");
         let output = workspace.run_command("backup backup --json");
-        // A command that takes over 2 s reports its progress.
-        let is_progress = |line: &str| line.get(3..).is_some_and(|it| it.starts_with("% batch "));
-        let is_silent = String::from_utf8_lossy(&output.stderr).lines().all(is_progress);
-        assert!(output.status.success() && is_silent, "{output:?}");
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
         workspace.get_text("backup backup --verify-only");
     }
 }
