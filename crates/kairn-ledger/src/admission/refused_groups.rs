@@ -47,25 +47,24 @@ impl RefusedGroups {
         self.0.contains_key(&member)
     }
 
-    /// Returns false if the submitter has no room for a further record. `is_pair_limited` says that
-    /// only the quotas of single counterparties are reached.
+    /// A full table loses its lowest sequence, which the sender has most likely replaced.
+    /// `is_pair_limited` says that only the quotas of single counterparties are reached.
     pub fn record_refusal(
         &mut self,
         group: &OrderedGroup,
         refusal: Refusal,
         is_pair_limited: bool,
-    ) -> bool {
+    ) {
         let groups = Arc::make_mut(self.0.entry(group.submitter).or_default());
-        let refusal_count = match groups.get(&group.sequence) {
-            None if groups.len() >= SEQUENCE_WINDOW => return false,
-            previous => previous.map_or(0, |it| it.refusal_count),
-        };
+        let refusal_count = groups.get(&group.sequence).map_or(0, |it| it.refusal_count);
+        if groups.len() >= SEQUENCE_WINDOW && !groups.contains_key(&group.sequence) {
+            groups.pop_first();
+        }
         let counterparty = match group.counterparties[..] {
             [counterparty] if is_pair_limited => Some(counterparty),
             _ => None,
         };
         groups.insert(group.sequence, RefusedGroup { refusal, counterparty, refusal_count });
-        true
     }
 
     /// Decides about a group that has room: it returns the refusal of an earlier one that must go first.
@@ -75,9 +74,8 @@ impl RefusedGroups {
         let may_wait =
             groups.get(&group.sequence).is_none_or(|it| it.refusal_count < MAX_REFUSAL_COUNT);
         let earlier = groups.iter().find(|(sequence, it)| group.is_behind(**sequence, it));
-        if let Some((_, &earlier)) = earlier.filter(|_| may_wait)
-            && self.record_refusal(group, earlier.refusal, earlier.counterparty.is_some())
-        {
+        if let Some((_, &earlier)) = earlier.filter(|_| may_wait) {
+            self.record_refusal(group, earlier.refusal, earlier.counterparty.is_some());
             let own = self.iter_groups_mut(group).next().expect("the refusal is recorded");
             own.refusal_count += 1;
             return Some(earlier.refusal);

@@ -159,6 +159,20 @@ fn quota_of_one_counterparty_orders_only_the_groups_with_it() {
 }
 
 #[test]
+fn abandoned_groups_do_not_end_the_order_of_later_ones() {
+    let [(mut network, _), ..] = create_full_networks();
+    let abandoned_count = limits::SEQUENCE_WINDOW as u64;
+    for offset in 0..abandoned_count {
+        assert_eq!(network.submit(&sign_purchases(&network, offset, &[BOB])), PENDING_QUOTA);
+    }
+    let first = sign_purchases(&network, abandoned_count, &[BOB, CAROL]);
+    let second = sign_purchases(&network, abandoned_count + 1, &[CAROL]);
+    assert_eq!(network.submit(&first), PENDING_QUOTA);
+    lift_quotas(&mut network);
+    assert_eq!(network.submit(&second), PENDING_QUOTA);
+}
+
+#[test]
 fn fence_ends_the_wait_for_a_refused_group() {
     for (mut network, refusal) in create_full_networks() {
         assert_eq!(network.submit(&sign_purchases(&network, 0, &[BOB])), Outcome::Refused(refusal));
