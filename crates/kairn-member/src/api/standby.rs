@@ -65,7 +65,7 @@ pub(super) async fn list_queued(
     Query(parameters): Query<QueuedParameters>,
 ) -> Result<Response, ApiError> {
     let limit = parameters.limit.unwrap_or(usize::MAX);
-    state.bulk_responses.run_handler(stream_queued(state.clone(), limit)).await
+    state.queued_responses.run_handler(stream_queued(state.clone(), limit)).await
 }
 
 async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, ApiError> {

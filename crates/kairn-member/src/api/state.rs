@@ -62,6 +62,8 @@ pub(crate) struct ApiState {
     pub(super) read_responses: ResponseLimit,
     /// For statements and large pages of pending trades.
     pub(super) bulk_responses: ResponseLimit,
+    /// For the queued trades. A file of holds reads those first, and must not wait for a statement.
+    pub(super) queued_responses: ResponseLimit,
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
     pub(super) shortfalls: ShortfallCache,
@@ -91,6 +93,7 @@ impl ApiState {
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
+            queued_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             agreement_lock: Default::default(),
             shortfalls: Default::default(),
             last_probe: Default::default(),

@@ -99,7 +99,7 @@ impl FrozenBatch {
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
-    /// The cover of the last settled batch.
+    /// The cover of the last informative batch. After a restart, it is that of the checkpoint's batch.
     last_cover: Option<Arc<BatchCover>>,
     /// The rules of the last statement in the stream.
     settled_rules_version: u32,

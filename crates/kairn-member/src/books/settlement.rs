@@ -65,10 +65,12 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
+        if verified.shortfalls.is_some() || verified.cover.is_informative() {
+            self.last_cover = Some(verified.cover.into());
+        }
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
         }
-        self.last_cover = Some(verified.cover.into());
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);

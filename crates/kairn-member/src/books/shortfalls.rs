@@ -93,6 +93,11 @@ impl BatchCover {
         }
     }
 
+    /// Returns whether the batch had the member's rolled trades, or changed its balances.
+    pub fn is_informative(&self) -> bool {
+        self.has_backlog || !self.settled.is_empty()
+    }
+
     pub fn is_authorised(&self) -> bool {
         self.authorisation.is_some() || !self.standing_caps.is_empty()
     }

@@ -58,7 +58,7 @@ pub(super) fn parse_instruction_flag(
     let is_approval_flag = has_approval_word && count_words(&is_requirement_word) == 0;
     // A true flag under `not_approved` or `approval_pending` means that there is no approval.
     let is_missing = count_words(&is_missing_approval_word) > 0
-        || words.first().is_some_and(|word| word == "without")
+        || words.windows(2).any(|pair| pair[0] == "without" && is_approval_word(&pair[1]))
         || (0..words.len()).any(|index| is_undecided(&words[index..].concat()));
     let is_inverted = is_negated != is_missing;
     // A missing approval is a usual reason for a hold.
@@ -168,8 +168,12 @@ fn is_missing_approval(value: &str, is_status: bool) -> bool {
         |word: &String| is_negation(word) || is_filler_word(word) || is_approval(word);
     let is_granted = words.first().is_some_and(|word| is_approval(word));
     let is_unrelated = is_placeholder(value) || value.contains(char::is_numeric);
+    let is_withheld = |word: &String| {
+        is_negation(word) || is_requirement_word(word) || is_undecided(word) || word == "none"
+    };
     is_missing_approval_word(&keyword)
         || is_undecided(&keyword)
+        || words.iter().any(|word| is_missing_approval_word(word) || is_status && is_withheld(word))
         || !is_granted && !is_unrelated && (is_status || words.iter().all(is_known_word))
 }
 
