@@ -28,9 +28,18 @@ pub(super) struct ExpiredGroup {
     /// When the last request with each row arrived at this process.
     pub arrivals: FxHashMap<TradeSubject, Position>,
     /// The trades that the member has released under a higher sequence.
-    pub released: FxHashSet<TradeNumber>,
+    released: FxHashSet<TradeNumber>,
+    /// The ledger's next trade number at the rejection, once the stream has shown that.
+    next_number: Option<TradeNumber>,
     /// A log index before the group's event, once the stream has shown that.
     previous_cursor: Option<LogIndex>,
+}
+
+impl ExpiredGroup {
+    /// A rejected row leaves its id free, so it holds no trade that was accepted after the rejection.
+    pub fn can_hold(&self, trade: TradeNumber) -> bool {
+        self.next_number.is_some_and(|next| trade < next) && !self.released.contains(&trade)
+    }
 }
 
 /// The groups by sequence.
@@ -62,6 +71,7 @@ impl ExpiredGroups {
                     let rows = rows.filter(|(_, ack)| *ack == OUTSIDE_WINDOW);
                     let group = self.0.entry(command.sequence).or_default();
                     group.rows = rows.map(|(trade, _)| RowId::new(&trade, true)).collect();
+                    group.next_number = Some(acks.first_number);
                     group.previous_cursor = Some(previous_cursor);
                 } else {
                     // Before rules 4, a flagged row is signed without its flag.

@@ -50,7 +50,7 @@ async fn hold_group_conflicts(context: &Context, sequence: u64, trades: &KnownTr
         let is_finished = context.outbox.update(|state| {
             let group = &state.expired.0[&sequence];
             let mut conflicts = list_conflicts(&group.rows, trades);
-            conflicts.retain(|(_, it)| !group.released.contains(it) && !held.contains(it));
+            conflicts.retain(|(_, it)| group.can_hold(*it) && !held.contains(it));
             conflicts.truncate(MAX_COMMAND_ITEMS);
             // Until the takeover ends, the stream may lack a release of the previous node.
             if conflicts.is_empty() || state.is_suspended || state.is_taking_over {
