@@ -1,37 +1,22 @@
 """The backup that follows a replacement is restored after one more replica has lost its key."""
 
-import re
 import shutil
-import subprocess
-import tomllib
 
 import pytest
 from local_network import check_equal
+from replica_replacement import (
+    install_network_file,
+    prepare_replacement,
+    replace_without_changing_voters,
+)
 
 RECOVERY_TIMEOUT_SECONDS = 30
-
-
-def prepare_replacement(network):
-    """Configure replica 4, and return the options that add it."""
-    key = network.run_command("keygen", "network/replicas/4")["public_key"]
-    text = network.get_config_path("replicas/3").read_text().replace("id = 3", "id = 4")
-    text = re.sub(r'(?m)(?<=:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
-    network.get_config_path("replicas/4").write_text(text)
-    address = re.search('listen_address = "(.*)"', text)[1]
-    return ["--id=4", f"--public-key={key}", f"--address={address}"]
 
 
 def replace_third_replica(network, *flags):
     network.run_command("operator", "replace-replica", 3, *prepare_replacement(network), *flags)
     network.crash_nodes("replicas/3")
     install_network_file(network)
-
-
-def install_network_file(network):
-    network.run_command("operator", "export-network", "network/network.toml")
-    for replica in ("replicas/2", "replicas/4"):
-        target = network.get_config_path(replica).parent
-        shutil.copy(network.directory / "network/network.toml", target)
 
 
 def start_new_replica(network):
@@ -69,31 +54,7 @@ def test_backup_from_before_the_new_replica_votes_settles_with_a_majority_of_the
 
 
 def test_backup_in_which_the_replaced_replica_still_votes_settles(network):
-    # The pause lets the signers change in one step.
-    network.run_command("operator", "pause")
-    network.crash_nodes("replicas/1")
-    network.wait_for_replicas(2)
-    network.run_command("operator", "add-replica", *prepare_replacement(network), "--force")
-    # Without replicas 1 and 4, the leader cannot drop the voter 3, and the command waits for that.
-    arguments = ["operator", "remove-replica", "3", "--force", "--allow-history-loss"]
-    removal = subprocess.Popen([network.executable, *arguments], cwd=network.directory)
-
-    def check_removal():
-        network.run_command("operator", "export-network", "network/network.toml")
-        replicas = tomllib.loads((network.directory / "network/network.toml").read_text())[
-            "replicas"
-        ]
-        check_equal("replicas", [replica["id"] for replica in replicas], [1, 2, 4])
-
-    try:
-        network.wait_for_check(check_removal)
-    finally:
-        removal.kill()
-        removal.wait()
-    network.run_command("operator", "resume")
-    # Every batch of the former signers has then settled.
-    network.wait_for_log("replicas/2", "cannot gather a certificate")
-    install_network_file(network)
+    replace_without_changing_voters(network)
     network.run_command("backup", "backup")
     check_restore_without_the_first_replica(network)
 
