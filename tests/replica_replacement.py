@@ -50,5 +50,9 @@ def replace_without_changing_voters(network):
         removal.wait()
     network.run_command("operator", "resume")
     # Every batch of the former signers has then settled.
-    network.wait_for_log("replicas/2", "cannot gather a certificate")
+    warning = "cannot gather a certificate"
+    network.wait_for_log("replicas/2", warning)
+    # The warning starts a transfer of the leadership, which the removed replica returns.
+    offset = network.read_log("replicas/2").index(warning)
+    network.wait_for_log("replicas/2", "leading term=", offset)
     install_network_file(network)
