@@ -94,6 +94,17 @@ class Network(LocalNetwork):
             self.run_command("restore", backup_name, "--config", path, "--allow-lost-majority")
         return nodes
 
+    def restore_without_second_replica(self):
+        """Restore replicas 1 and 3 on other ports, while the ledger has the old address of 3."""
+        self.register_address(3, "replicas/3")
+        self.wait_for_snapshots()
+        self.run_command("backup", "backup")
+        self.kill_nodes()
+        first, _, third = self.restore_on_other_ports("backup")
+        for node in (first, third):
+            self.set_option(node, "lost_replicas", "[2]")
+        return first, third
+
     def get_data_directory(self, node):
         return self.get_config_path(node).with_name("data")
 

@@ -10,13 +10,7 @@ RECOVERY_TIMEOUT_SECONDS = 20
 
 @mark_known_issue("F273", is_race=True)
 def test_old_machine_that_waits_during_the_restore_does_not_block_a_restart(network):
-    network.register_address(3, "replicas/3")
-    network.wait_for_snapshots()
-    network.run_command("backup", "backup")
-    network.kill_nodes()
-    first, _, third = network.restore_on_other_ports("backup")
-    for node in (first, third):
-        network.set_option(node, "lost_replicas", "[2]")
+    first, third = network.restore_without_second_replica()
     network.start_nodes("replicas/3")
     network.start_nodes(third, first)
     network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)

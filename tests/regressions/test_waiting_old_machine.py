@@ -31,13 +31,7 @@ def test_waiting_old_machine_does_not_block_a_start_of_all_replicas(network, is_
 
 
 def test_waiting_old_machine_does_not_block_the_restart_of_one_replica(network):
-    network.register_address(3, "replicas/3")
-    network.wait_for_snapshots()
-    network.run_command("backup", "backup")
-    network.kill_nodes()
-    first, _, third = network.restore_on_other_ports("backup")
-    for node in (first, third):
-        network.set_option(node, "lost_replicas", "[2]")
+    first, third = network.restore_without_second_replica()
     network.start_nodes(first, third)
     network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)
     # Replica 1 polls its peers' health twice a second, and reports the result nowhere.
