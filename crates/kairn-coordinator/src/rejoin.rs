@@ -330,7 +330,10 @@ impl Rejoin {
         let mut required: BTreeSet<_> = voter_sets.iter().flatten().collect();
         let later: Vec<_> =
             self.config.added_replicas.iter().filter(|id| !required.contains(id)).collect();
-        if later.len() >= required.len() {
+        // If a majority may be lost, any added replica may have the best log.
+        let may_accept_loss = self.allowed_epoch.is_some() && self.floors.is_none();
+        let is_log_empty = log_floor == LogId::GENESIS;
+        if later.len() >= required.len() || may_accept_loss || is_log_empty {
             required.extend(later);
         }
         // Only a new epoch can then have a leader, and a learner may have the best log.

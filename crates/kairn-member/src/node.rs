@@ -72,6 +72,7 @@ struct Node {
     holds_conflicts: bool,
     /// See [`MemberNode::scan_books`].
     scan_lock: Arc<tokio::sync::Mutex<()>>,
+    read_scan_lock: tokio::sync::Mutex<()>,
     stop_request: CancellationToken,
     /// Set once all tasks have ended.
     failure: watch::Receiver<Option<MemberError>>,
@@ -226,6 +227,7 @@ impl MemberNode {
             context,
             promotions,
             scan_lock: Arc::default(),
+            read_scan_lock: Default::default(),
             requires_own_record,
             holds_conflicts: options.holds_conflicts,
             stop_request,
@@ -391,6 +393,15 @@ impl MemberNode {
             scan(books)
         })
         .await
+    }
+
+    /// Like [`Self::scan_books`], for a read. At most one of these is ahead of an instruction's scan.
+    pub async fn scan_books_for_read<T: Send + 'static>(
+        &self,
+        scan: impl FnOnce(&Books) -> T + Send + 'static,
+    ) -> T {
+        let _guard = self.0.read_scan_lock.lock().await;
+        self.scan_books(scan).await
     }
 
     /// Returns whether the node runs, and its books have caught up.

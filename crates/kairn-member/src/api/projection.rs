@@ -277,7 +277,7 @@ async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Opti
     let shortfalls = read_shortfalls(state, node).await;
     let compute =
         move |books: &Books| Exposures::compute(books, &probe.directory, member, date, &shortfalls);
-    (node.scan_books(compute).await, close_ms)
+    (node.scan_books_for_read(compute).await, close_ms)
 }
 
 /// Returns the projected shortfall of the asset `name`, unless it is 0.

@@ -76,7 +76,7 @@ pub(super) async fn find_trade(
     if found.is_empty() || trade_date.is_none() {
         let member = node.member_id();
         let search = move |books: &Books| search_pending(books, member, trade_id, trade_date);
-        found.extend(node.scan_books(search).await);
+        found.extend(node.scan_books_for_read(search).await);
     }
     // The sort is stable, so of two answers for one date the network's remains.
     found.sort_by_key(|trade| trade.trade_date);

@@ -202,7 +202,7 @@ impl RolledTrades {
         let mut instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
         for (table, index) in self.iter_counted(conditions, RollReason::is_own_shortage) {
             let is_in_batch = table.get_number(index).batch_id() == cover.batch_id;
-            let is_tried = table.is_carried(index) || (cover.has_backlog && is_in_batch);
+            let is_tried = cover.has_backlog && (table.is_carried(index) || is_in_batch);
             has_tried_trades |= is_tried;
             let terms = table.get_terms(index);
             instruments.entry(terms.instrument).or_default().add_trade(terms, is_tried);

@@ -144,7 +144,17 @@ async fn replica_that_a_restore_has_undone_copies_no_history() {
         wait_for_batches(&mut fixture, ADDED, 4).await;
         let newest_file = fixture.cluster.config.clone();
         fixture.cluster.config.replicas.retain(|it| is_in_network_file || it.id != ADDED);
-        restore_two_replicas(&mut fixture, backup, &[3]).await;
+        if is_in_network_file {
+            // The restore waits for a replica of the file unless it is listed as lost.
+            restore_two_replicas(&mut fixture, backup, &[3, ADDED.0]).await;
+            for id in [REPLICAS[0], REPLICAS[1]] {
+                fixture.cluster.kill_replica(id);
+                fixture.cluster.get_machine(id).config.lost_replicas = [3].into();
+                fixture.cluster.start_replica(id);
+            }
+        } else {
+            restore_two_replicas(&mut fixture, backup, &[3]).await;
+        }
         fixture.cluster.config = newest_file;
         fixture.cluster.start_replica(REPLICAS[2]);
         wait_for_batches(&mut fixture, REPLICAS[0], 5).await;

@@ -23,7 +23,7 @@ use kairn_table::{DataRowPredicate, InputError, Row, Table};
 
 use columns::ExtraColumns;
 pub use columns::{Direction, Terms};
-use totals::ControlTotal;
+use totals::{Cell, ControlTotal};
 pub use totals::{Totals, is_total_label};
 
 /// The most errors that the refusal of a file lists.
@@ -127,8 +127,15 @@ impl InputFile {
         }
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
-            let iter_cells =
-                || T::HAS_EXTRA_TOTALS.then(|| extra_columns.iter_cells(row)).into_iter().flatten();
+            let iter_cells = || {
+                let optional_columns = (T::REQUIRED_COLUMNS.len()..).zip(T::OPTIONAL_COLUMNS);
+                let optional_cells = optional_columns.map(|(index, name)| {
+                    let text = String::from_utf8_lossy(row.get_bytes(index)).into_owned();
+                    Cell { name, measure: None, text }
+                });
+                let get_cells = || extra_columns.iter_cells(row).chain(optional_cells);
+                T::HAS_EXTRA_TOTALS.then(get_cells).into_iter().flatten()
+            };
             if let Some(totals) =
                 ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS, iter_cells())?
             {

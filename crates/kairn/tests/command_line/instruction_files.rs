@@ -201,9 +201,10 @@ fn a_control_total_covers_the_amounts_that_the_file_states() {
     let (rows, total) = ("trade_id,amount\nT1,10\nT2,10\n", 27);
     let command = prepare_command(&workspace, "hold", &format!("{rows}Total,{total}\n"));
     workspace.expect_error(&command, 1, &format!("but the control total is {total}"));
-    let text = "trade_id,Amount (EUR)\nT1,10\nTotal,20\n";
-    let command = prepare_command(&workspace, "hold", text);
-    workspace.expect_error(&command, 1, "line 3: 20 may be a control total");
+    for text in ["Amount (EUR)\nT1,10", "trade_date\nT1,$D"] {
+        let command = prepare_command(&workspace, "hold", &format!("trade_id,{text}\nTotal,20\n"));
+        workspace.expect_error(&command, 1, "line 3: 20 may be a control total");
+    }
     assert_no_trade_is_instructed(&workspace);
 
     // T3 is not pending, so only its own row fails.
