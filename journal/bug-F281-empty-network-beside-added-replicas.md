@@ -10,6 +10,6 @@ K34 needs the loss of every replica's disk; here two are intact, and the file li
 
 **Cause.** In `Rejoin::handle_poll` (`kairn-coordinator/src/rejoin.rs`), `required` omits `added_replicas` while they are fewer than the genesis voters, and `is_new_cluster` ignores them.
 
-**Fix.** The fix of [F277](bug-F277-newest-log-of-added-replica.md) also waits for the added replicas if every log is empty.
+**Fix.** The fix of [F277](bug-F277-loss-accepted-without-added-replicas.md) also waits for the added replicas if every log is empty.
 
-**Test.** `test_recovery_continues_from_the_log_of_an_added_replica`, without the permission at first.
+**Test.** `test_empty_replicas_start_no_new_network_without_the_added_ones`.

@@ -30,3 +30,17 @@ def test_lookup_searches_every_date_that_the_ledger_accepts(network, monkeypatch
         buyer.submit_trade(replace(trade, trade_date=trade.trade_date + timedelta(8)))
         with pytest.raises(kairn.ApiError, match="several dates"):
             buyer.get_trade(trade.trade_id)
+
+
+@pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
+def test_lookup_searches_every_date_of_a_long_pause(network, monkeypatch):
+    network.wait_for_batches(2)
+    network.run_command("operator", "pause")
+    network.kill_nodes()
+    start_with_later_clock(network, monkeypatch, 10, [*network.replicas, network.buyer_node])
+    network.wait_for_member(network.buyer)
+    with network.connect_buyer() as buyer:
+        for index in range(20):
+            trade = network.create_trade(f"T{index}")
+            buyer.submit_trade(replace(trade, trade_date=trade.trade_date + timedelta(3)))
+            assert buyer.get_trade(trade.trade_id).status == "pending"

@@ -4,7 +4,6 @@ import re
 import shutil
 
 import pytest
-from local_network import check_equal
 
 
 def add_replica(network, replica_id, *subcommand):
@@ -47,10 +46,18 @@ def test_recovery_continues_from_the_log_of_an_added_replica(network, is_replace
         network.run_command("restore", *options)
         network.start_nodes(node)
         if replica_id == empty_ids[-1]:
-            wait_for_log_text(network, node, f"replicas {intact_ids} do not answer")
+            network.wait_for_log(node, f"replicas {intact_ids} do not answer")
     network.wait_for_replicas(len(empty_ids + intact_ids))
     assert network.get_settled_batch() >= last_batch
 
 
-def wait_for_log_text(network, node, text):
-    network.wait_for_check(lambda: check_equal(text, text in network.read_log(node), True))
+def test_empty_replicas_start_no_new_network_without_the_added_ones(network):
+    add_replica(network, 4, "add-replica")
+    network.wait_for_replicas(4)
+    network.kill_nodes()
+    for node in network.replicas:
+        shutil.rmtree(network.get_data_directory(node))
+        network.get_config_path(node).with_name("data.served").unlink()
+    network.start_nodes(*network.replicas)
+    network.wait_for_log("replicas/1", "replicas [4] do not answer")
+    assert not network.list_statuses()

@@ -197,3 +197,17 @@ fn earlier_rules_hold_no_id() {
     let command = Command::SetCounterpartyHold { counterparty: BOB, is_held: true };
     assert_invalid(network.send(ALICE, command));
 }
+
+#[test]
+#[should_panic(expected = "known issue F282")]
+fn id_with_a_counterpartys_mark_can_be_held_at_the_limit_of_marks() {
+    let mut network = create_network();
+    let ids = Vec::from_iter((0..limits::MAX_MARKED_IDS).map(|it| (TODAY, TradeKey(it as u128))));
+    for ids in ids.chunks(limits::MAX_COMMAND_ITEMS) {
+        let command =
+            Command::SetIdHolds { is_held: false, counterparty: Some(BOB), ids: ids.to_vec() };
+        assert!(matches!(network.send(ALICE, command), Outcome::Applied(_)));
+    }
+    let outcome = network.send(ALICE, build_id_holds(vec![ids[0]], true));
+    assert_eq!(outcome, build_outcome(InstructionResult::Applied), "known issue F282");
+}

@@ -98,7 +98,7 @@ pub(super) async fn find_trade(
     }
 }
 
-/// Returns the retention window around the ledger's date and around this machine's. They differ if
+/// Returns the retention windows around the ledger's date and this machine's, and the dates between. They differ if
 /// settlement is delayed, or if a clock is wrong. While the ledger's clock catches up after an outage, it
 /// also returns the dates from the retention floor on.
 pub(super) async fn list_retained_dates(
@@ -116,8 +116,9 @@ pub(super) async fn list_retained_dates(
     };
     let window_start = *get_window(ledger_date).start();
     let earlier_days = floor.max(window_start.saturating_sub(MAX_CLOCK_LAG_DAYS))..window_start;
-    let days = [local_date, ledger_date].into_iter().flat_map(get_window).chain(earlier_days);
-    Ok(days.map(TradeDate).collect())
+    let pause_days = (ledger_date.0..local_date.0).take(MAX_CLOCK_LAG_DAYS as usize);
+    let days = [local_date, ledger_date].into_iter().flat_map(get_window);
+    Ok(days.chain(earlier_days).chain(pause_days).map(TradeDate).collect())
 }
 
 fn search_pending(
