@@ -1,0 +1,19 @@
+# F283: a waiting old machine stops a restored replica that was paused for a few seconds
+
+Status: open
+
+A model testing the fix of [F246](bug-F246-running-peer-keeps-old-machine.md) found it. It is no regression: the program from the start of the round exits too.
+
+**Symptom.** As in F246, a backup was restored on two other machines, the ledger still had the old address of replica 3, and its old machine booted later and waited. The new replica 3 was paused for 4 s with SIGSTOP.
+It then exited with `replica 1 knows of a newer process of this replica`, and no majority served (R13, R14), although the old process never got floors or took part. Nothing is lost, and the replica must be started again.
+That is outside the limit of [F122](bug-F122-old-machine-stops-moved-replica.md): the peer's file has the new address, and the replica was not rejoining.
+It repeated in 4 of 4 runs. The control, without the old machine, passed its one run. A random run with three restored replicas had the same exit after a pause of replica 1.
+
+**Cause.** The silent peer gets `Search::Any` (`locate_missing_peers` in `kairn-replica/src/peer/table.rs`), and replica 1 changes to the old machine. By the code, its next poll merges that process's generation (`Generations::merge`), which is higher because it started later.
+F246's fix returns to the new address, but the higher generation then supersedes the process there.
+
+**Proposed fix.** While the file's address is the `rejoined_address` and the history epoch is a later one, do not change to a rejoining process whose vote is of an earlier epoch. The health report has the term. That would also prevent [F273](bug-F273-serving-peer-left-for-old-machine.md) once the address is recorded.
+
+**Not attempted yet.** Stopping the old machine avoids it.
+
+**Test.** `test_waiting_old_machine_does_not_stop_a_paused_replica` in `tests/known_issues` is expected to fail.
