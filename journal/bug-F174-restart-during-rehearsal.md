@@ -14,5 +14,5 @@ The same adoption causes [F167](bug-F167-abandoned-generations-block-restart.md)
 
 **Fix.** That of F167: no message makes a process enter an epoch. A copy's generation is then either below the known one, and refused once the replica has floors, or above it, and unverified.
 
-**Tests.** `replica_that_restarts_during_a_rehearsal_still_refuses_the_copies` (kairn-replica) is the tester's scenario in simulated time, on links slow enough for a copy's call to precede the floors.
+**Tests.** `replica_that_restarts_during_a_rehearsal_still_refuses_the_copies` (kairn-replica) is the finder's scenario in simulated time, on links slow enough for a copy's call to precede the floors.
 `call_of_a_restored_copy_before_the_floors_does_not_replace_the_running_peers` (kairn-coordinator) has the cause alone. Both fail without the fix.

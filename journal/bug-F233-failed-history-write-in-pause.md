@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A model testing disk errors found it, from an earlier tester's lead.
+A model testing disk errors found it, from an earlier lead.
 
 **Symptom.** A replica started during a pause, and caught up with the log. One creation of a history file then failed with ENOSPC, and the disk had space again. The replica logged `worker failed`, kept running, and stayed unready with
 `writing the history through batch N`, which names no error. It breaks R10 and R14. It exited only at the next log entry, here `kairn operator resume`, so a replica with a long-past error fails at the moment that settlement resumes.

@@ -13,6 +13,6 @@ By the code, `fetch_unsettled_trades` has the same wait for any file with a colu
 
 **Fix.** `/v1/queued` has permits of its own.
 
-**Cost.** A file with a title or with terms still transfers the outbox before its first hold.
+**Cost.** A file with a title or with terms still transfers the outbox before its first hold, and fails after 30 s beside two slow downloads of `/v1/queued` itself.
 
 **Test.** `test_hold_file_does_not_wait_for_statement_downloads`.
