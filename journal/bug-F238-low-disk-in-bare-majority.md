@@ -10,6 +10,6 @@ A model testing the core suspected it, and another reproduced it on the in-memor
 
 **Fix.** If any disk is low, trades are refused unless the replicas that answer and have space are a majority. Both use `lacks_majority_with_space`.
 
-**Cost.** While a disk is low, a late health report from another replica can refuse trades until the next poll. They stay in the members' outboxes. So does an added replica that has not started yet, with three others.
+**Cost.** While a disk is low, a late health report from another replica can refuse trades until the next poll. They stay in the members' outboxes.
 
 **Test.** `new_trades_are_refused_while_the_majority_needs_a_nearly_full_disk` (kairn-replica).
