@@ -28,4 +28,5 @@ mod standby;
 mod statements;
 mod switch;
 mod trust;
+mod undated_lookups;
 mod upgrade;
