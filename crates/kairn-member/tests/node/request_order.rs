@@ -103,6 +103,11 @@ async fn delayed_command_or_funding_setting_is_superseded_by_a_later_one() {
             json!({ "action": "authorise", "asset": "EUR", "amount": "9" }),
             json!({ "action": "revoke", "asset": "EUR" }),
         ),
+        (
+            "commands",
+            json!({ "action": "revoke", "asset": "EUR" }),
+            json!({ "action": "authorise", "asset": "EUR", "amount": "9" }),
+        ),
     ];
     for (path, earlier, later) in cases {
         let (delayed, delayed_copy) = (
