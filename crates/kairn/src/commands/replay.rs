@@ -2,7 +2,8 @@
 
 use std::{path::PathBuf, time::Instant};
 
-use kairn_scenario::{ReplayProgress, replay_scenario};
+use kairn_scenario::{ReplayProgress, TradeTotals, replay_scenario};
+use serde::Serialize;
 
 use crate::{output::Output, progress::Progress};
 
@@ -16,6 +17,14 @@ pub struct ReplayArgs {
     /// Exclude whole members, and readmit none of their trades
     #[arg(long)]
     no_readmission: bool,
+}
+
+#[derive(Serialize)]
+struct ReplayReport<'a> {
+    #[serde(flatten)]
+    totals: &'a TradeTotals,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejected: Option<u64>,
 }
 
 pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
@@ -37,7 +46,8 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
         ));
     }
     let elapsed_seconds = start.elapsed().as_secs_f64();
-    output.print(&totals, || {
+    let rejected = (state.rejected_count > 0).then_some(state.rejected_count);
+    output.print(&ReplayReport { totals: &totals, rejected }, || {
         format!(
             "Replayed {} rows in {} batches, in {elapsed_seconds:.2} s ({:.0} rows/s).\n\
              {} trades accepted, {} settled, {} pending. The results are in {}.",

@@ -51,7 +51,8 @@ fn replay_writes_the_results_of_the_example_scenario() {
     let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/dealer-default");
     std::os::unix::fs::symlink(example, workspace.get_path("example")).unwrap();
     let totals = workspace.get_json("replay example --output results");
-    assert_eq!(totals, serde_json::json!({ "accepted": 7, "settled": 7, "pending": 0 }));
+    let expected = serde_json::json!({ "accepted": 7, "settled": 7, "pending": 0, "rejected": 1 });
+    assert_eq!(totals, expected);
     assert!(workspace.read_file("results/report.json").contains("\"settled\": 7"));
     workspace.expect_error("replay absent --output results", 1, "absent/scenario.toml");
 }
