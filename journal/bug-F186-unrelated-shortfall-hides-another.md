@@ -24,3 +24,4 @@ Using the test under rules 4: the seeded test showed 604 in place of 466, becaus
 A sale for which both parties are short, and which is in no covered chain, still counts with its proceeds until the member has the securities: nothing in the stream shows that. The manual says so.
 
 **Tests.** `test_purchase_that_rolls_for_own_cash_has_a_shortfall`, with another instrument's sale or purchase. `shortfalls_count_no_receipt_of_a_chain_that_waits_for_a_counterparty_too` compares 600 seeded histories with an exhaustive search, and with the batches after a deposit.
+The seeded test failed without `has_covered_chain`, and `cap_that_only_sufficed_for_its_batch_causes_no_shortfall` without the cap.

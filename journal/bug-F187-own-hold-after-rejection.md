@@ -18,3 +18,4 @@ A hold of all trades with a counterparty would have succeeded and missed the rej
 **Cost.** The counts of an instruction for a counterparty omit rejected trades. A file with terms cannot be checked against one, so that row fails, as does the hold of a row that the node itself rejected for an unknown name.
 
 **Test.** `test_own_hold_survives_a_resubmission_after_a_missing_agreement`, for four forms of the hold; `counterparty_hold_applies_only_to_earlier_marks` (kairn-ledger); `restore_with_rejected_trade` in `tools/rehearse_runbooks.py`.
+The ledger's test failed without the counterparty's hold, and also if that covered later marks. The Python test failed without `MarkedDates`, and without `SetCounterpartyHold`.

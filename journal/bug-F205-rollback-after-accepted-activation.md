@@ -20,3 +20,4 @@ and the operator can cancel. The cancellation restores version 1. `kairn status`
 **Limit.** The file follows the ledger within about a second. 0.5.0 still starts on an empty or restored disk, which only the warning covers. A member node that goes back is not noticed, because the ledger keeps its report.
 
 **Test.** `test_replicas_can_go_back_only_after_a_pending_activation_is_cancelled`. The refusal, and the return after the cancellation, were also checked with the real 0.5.0.
+`test_replicas_that_went_back_settle_the_first_batch_of_a_cancelled_activation` is the control. If the ledger ignores the cancellation, it fails at the file's version, and without that check at the first batch.

@@ -19,3 +19,4 @@ The only exit is `funding resume`, which lets the node answer an open call up to
 **Cost.** One more command. A member that misses the step still sees only unmatched trades, and no problem code.
 
 **Test.** `member_finishes_its_recovery_without_turning_funding_on` (kairn-ledger), and `tests/regressions/test_recovery_with_stopped_funding.py`.
+There the member stops funding and settles a trade before the backup. That case failed when `FinishRecovery` changed nothing, and the control with automatic funding passed.

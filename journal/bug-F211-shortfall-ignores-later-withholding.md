@@ -19,3 +19,4 @@ If a node restarts after a batch that did not carry the backlog, and that batch 
 
 **Tests.** `test_shortfall_follows_holds_and_suspensions_during_a_pause`. `shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits` compares seeded histories under rules 3, 4 and 5 with a model after every step,
 also after a restart, and checks that the amounts settle the trades and that one unit less does not. `cap_that_only_sufficed_for_its_batch_causes_no_shortfall`.
+The seeded test failed for each of three undone parts: the holds, the suspensions, and the cover after a restart. The last test failed without the policy's limit.

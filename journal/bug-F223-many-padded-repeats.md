@@ -10,4 +10,5 @@ A model testing the fix of [K36](bug-K36-respelled-id-settles-twice.md) noted it
 
 **Fix.** The command ends a request after 1,000 padded ids. The same file then got 50,000 `duplicate` in 22 s. Python needs no change, because it repeats only the unanswered rows.
 
-**Test.** `only_padded_ids_end_a_request` checks the split. No test of the suite runs the whole case, because its result without the fix depends on the machine's speed.
+**Test.** `only_padded_ids_end_a_request` checks the split, and failed without it. `test_submit_sends_at_most_1000_padded_ids_in_a_request` fails if the command does not use the split.
+No test of the suite runs the whole case, because its result without the fix depends on the machine's speed.

@@ -28,3 +28,5 @@ cannot be promoted, so the permission would be spent on an epoch that never has 
 
 **Tests.** `learner_replaces_a_lost_voter_without_the_loss_of_a_remaining_entry` (the model), `intact_voters_promote_a_learner_and_keep_their_entries`, `promotion_of_a_learner_needs_the_permission_of_every_remaining_replica`,
 and `test_intact_voter_and_a_learner_settle_and_lose_nothing`.
+The three Rust tests failed when the poll ignored the learners. The model then stops at its own assertion that no first poll succeeds; without that assertion it finds the stall.
+Only that assertion notices a poll that does not wait for the learners' reports.

@@ -12,4 +12,5 @@ With `hold_trade` none rolled. F228's journal file says that bulk instructions r
 
 **Fix.** Those calls use `scan_books`, and `wait_for_queued_conflicts` does not.
 
-**Test.** `scans_of_the_books_run_one_at_a_time` covers the mechanism, and no test its callers. The finder's script passes with the fix.
+**Test.** `scans_of_the_books_run_one_at_a_time` covers the mechanism. `each_scan_for_an_instruction_or_an_expired_row_waits_for_other_scans` holds the lock, and counts how often each caller waits for it.
+It failed for each of the six calls, when that one used `read_books`. The finder's script passes with the fix.

@@ -16,3 +16,4 @@ A poll that happens to fall between a freeze and its settlement ends it: with 50
 **Rejected.** Reporting ready at each read of the calls: a monitor would then delay every batch.
 
 **Test.** `test_funding_waits_again_for_a_member_that_answers_manually`.
+Its case without a late answer failed in 2 of 2 runs when `report_ready` sent no `ReportReady`.

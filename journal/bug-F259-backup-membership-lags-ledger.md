@@ -23,3 +23,4 @@ or after a failure of all replicas within about 200 ms of one. That is [F276](bu
 
 **Tests.** `restore_uses_the_ledgers_replicas_if_the_membership_lags`, one more initial state of the model, and `test_backup_in_which_the_replaced_replica_still_votes_settles`, which has the membership of case 2.
 Both cases were also repeated on real processes, case 2 with a backup of 0.5.0.
+Both Rust tests failed when the promotion ignored `restored-replicas`. The model then stops at its own assertion that no first poll succeeds; without that assertion it finds the stall.

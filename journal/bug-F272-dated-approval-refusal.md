@@ -12,3 +12,4 @@ It showed in every run. With `rejected` alone, the file is refused. `released_wi
 **Fix.** A word of refusal anywhere in the value declines it. Under a name that states only the approval, so does a negation or a word such as `needs`.
 
 **Test.** `a_row_that_defers_or_declines_its_instruction_refuses_the_file` (kairn).
+It failed for each of three undone parts: a word of refusal, a negation or `needs`, and `without` inside a name.

@@ -12,3 +12,4 @@ It showed in every run. With the same row under a column `note`, the file is ref
 **Fix.** The optional columns count like extra ones.
 
 **Test.** `a_control_total_covers_the_amounts_that_the_file_states` (kairn).
+It failed without the optional columns.

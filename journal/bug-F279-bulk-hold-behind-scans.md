@@ -14,3 +14,4 @@ With one reader it took 0.4 s, and with the program from the start of the round 
 **Cost.** A single instruction without a date finds its trade like a read, and still waits with them.
 
 **Test.** `scan_for_an_instruction_waits_for_at_most_one_read` (kairn-member).
+It failed without the reads' lock. `concurrent_reads_join_the_queue_of_scans_one_at_a_time` fails if the projection or the look-up of a trade bypasses that lock.

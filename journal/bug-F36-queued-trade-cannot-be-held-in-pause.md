@@ -27,3 +27,5 @@ No view shows a hold before the acceptance. Earlier rules withdraw and mark noth
 
 **Test.** `accepted_dates_follow_the_clocks_while_no_batch_freezes` (kairn-replica), `only_max_count_limits_a_paused_batch` (kairn-coordinator), `a_trade_that_exceeds_a_paused_batch_can_be_cancelled` and `..._can_be_held` (kairn), `id_holds` in kairn-ledger and kairn-member, and there also
 `bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades` and `withdrawn_trade_is_not_sent_again_from_an_old_outbox`. The auditor's random histories include the commands.
+Each of these tests failed with its part of the fix undone: `ReportDate`, the paused limit, the withdrawal, the node's mark, or the ledger's hold at the acceptance.
+The hold for a counterparty had only a test with a race, which passed without the ledger's hold. `counterparty_hold_of_a_queued_trade_applies_at_its_acceptance` fails then.

@@ -130,13 +130,18 @@ class Network(LocalNetwork):
     def connect_buyer(self):
         return self.connect_member(self.buyer)
 
-    def queue_trade(self, trade):
-        """Return the trade's status at the buyer's node, without waiting for the network."""
+    def read_buyer_api(self):
+        """Return the address of the buyer's API, and the path of its token."""
         path = self.get_config_path(self.buyer_node)
         api = tomllib.loads(path.read_text())["api"]
-        token = (path.parent / api["token_file"]).read_text().strip()
+        return api["listen_address"], path.parent / api["token_file"]
+
+    def queue_trade(self, trade):
+        """Return the trade's status at the buyer's node, without waiting for the network."""
+        address, token_path = self.read_buyer_api()
+        token = token_path.read_text().strip()
         response = httpx.post(
-            f"http://{api['listen_address']}/v1/trades?timeout_ms=1000",
+            f"http://{address}/v1/trades?timeout_ms=1000",
             json={"trades": [{name: str(value) for name, value in asdict(trade).items()}]},
             headers={"Authorization": f"Bearer {token}"},
             trust_env=False,

@@ -1,7 +1,6 @@
 """A proxy of a member node's API that intercepts the first submission."""
 
 import threading
-import tomllib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
@@ -9,7 +8,7 @@ import httpx
 import kairn
 
 
-def start_proxy(address, handle_first_submission):
+def start_proxy(address, handle_first_submission, rewrite_path=lambda path: path):
     """`handle_first_submission` gets a function that forwards the request, and returns the response,
     or None to drop it."""
     callbacks = [handle_first_submission]
@@ -17,7 +16,7 @@ def start_proxy(address, handle_first_submission):
     class Handler(BaseHTTPRequestHandler):
         def handle_request(self):
             content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            url, headers = f"http://{address}{self.path}", dict(self.headers)
+            url, headers = f"http://{address}{rewrite_path(self.path)}", dict(self.headers)
 
             def forward_request():
                 return httpx.request(
@@ -41,10 +40,9 @@ def start_proxy(address, handle_first_submission):
 
 
 def submit_through_proxy(network, trades, handle_first_attempt):
-    path = network.get_config_path(network.buyer_node)
-    api = tomllib.loads(path.read_text())["api"]
-    token = (path.parent / api["token_file"]).read_text()
-    with start_proxy(api["listen_address"], handle_first_attempt) as proxy:
+    address, token_path = network.read_buyer_api()
+    token = token_path.read_text()
+    with start_proxy(address, handle_first_attempt) as proxy:
         try:
             with kairn.MemberClient(f"http://127.0.0.1:{proxy.server_port}", token) as client:
                 return client.submit_trades(trades)

@@ -42,3 +42,22 @@ def test_replicas_can_go_back_only_after_a_pending_activation_is_cancelled(rules
     network.wait_for_batches(2)
     assert "9000" not in "".join(it["message"] for it in network.run_command("status")["problems"])
     assert network.run_command("status")["pending_rules"] is None
+
+
+def test_replicas_that_went_back_settle_the_first_batch_of_a_cancelled_activation(rules_4_network):
+    network = rules_4_network
+    network.run_command("operator", "pause")
+    first_batch = network.get_settled_batch() + 8
+    activation = ["operator", "activate-rules", "--first-batch", first_batch]
+    network.wait_for_check(lambda: network.run_command(*activation, 5))
+    wait_for_owner_version(network, 2)
+    network.run_command(*activation, 4)
+    wait_for_owner_version(network, 1)
+    for replica in network.replicas:
+        network.get_config_path(replica).with_name("faults.toml").write_text("rules_version = 4")
+    network.run_command("operator", "resume")
+
+    network.wait_for_batches(11)
+    network.wait_for_replicas(3)
+    batch = network.run_command("batch", first_batch)
+    assert batch["certificate"]["result"]["rules_version"] == 4

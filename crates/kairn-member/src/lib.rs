@@ -11,6 +11,10 @@
 //! no acknowledgement, and no queue of trades delays an authorisation. Of a member's nodes only the
 //! active one signs; see [`NodeRole`].
 
+// `node_fixture` names this crate as the integration tests do.
+#[cfg(test)]
+extern crate self as kairn_member;
+
 pub mod api;
 mod archive;
 mod books;
@@ -29,6 +33,10 @@ mod liveness;
 mod metrics;
 mod migration;
 mod node;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../tests/node/fixture.rs"]
+mod node_fixture;
 mod observer;
 mod outbox;
 mod process;

@@ -25,6 +25,8 @@ mod queued_conflicts;
 mod queued_trades;
 mod recovery;
 mod responses;
+#[cfg(test)]
+mod scan_tests;
 mod server;
 mod shortfalls;
 mod standby;

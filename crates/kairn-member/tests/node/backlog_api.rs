@@ -1,6 +1,10 @@
 //! What the back office sees of a backlog, and of an outbox that the network does not drain.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kairn_api::{TlsConnector, load_key, load_secret};
 use kairn_member::{
@@ -15,6 +19,7 @@ use crate::{fixture::*, process_fixture::*};
 
 /// Such a start reads millions of rows, and a busy host gives it a fraction of a core.
 const FULL_OUTBOX_START_TIMEOUT: Duration = Duration::from_secs(600);
+const FULL_OUTBOX_THREAD_NAME: &str = "full-outbox";
 
 /// Reads the events after `cursor` up to a call with `expected_count` carried trades. Returns its
 /// positions, and the cursor of its page's end.
@@ -84,8 +89,36 @@ async fn fill_outbox(fixture: &ProcessFixture, config: &MemberConfig) {
     node.shut_down().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_answers_429() {
+/// Returns how long the threads named [`FULL_OUTBOX_THREAD_NAME`] have waited for a core in total.
+fn sum_run_queue_delays() -> Duration {
+    let read_delay = |task: std::io::Result<fs::DirEntry>| {
+        let path = task.ok()?.path();
+        let read_file = |name| fs::read_to_string(path.join(name)).ok();
+        (read_file("comm")?.trim_end() == FULL_OUTBOX_THREAD_NAME).then_some(())?;
+        Some(Duration::from_nanos(read_file("schedstat")?.split(' ').nth(1)?.parse().ok()?))
+    };
+    fs::read_dir("/proc/self/task").unwrap().filter_map(read_delay).sum()
+}
+
+/// The start has [`WAIT_TIMEOUT`] like any other, without the time in which the host gave it no core.
+async fn start_on_full_outbox(config: MemberConfig) -> MemberProcess {
+    let process = MemberProcess::spawn(config).await;
+    let (start_time, earlier_delay) = (Instant::now(), sum_run_queue_delays());
+    process.wait_until_ready_within(FULL_OUTBOX_START_TIMEOUT).await;
+    let (elapsed, delay) = (start_time.elapsed(), sum_run_queue_delays() - earlier_delay);
+    assert!(elapsed < WAIT_TIMEOUT + delay, "the start took {elapsed:?}, {delay:?} without a core");
+    process
+}
+
+#[test]
+fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_answers_429() {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // A thread that exits takes its run queue delay with it.
+    builder.thread_name(FULL_OUTBOX_THREAD_NAME).thread_keep_alive(Duration::from_secs(3600));
+    builder.worker_threads(2).enable_all().build().unwrap().block_on(check_full_outbox());
+}
+
+async fn check_full_outbox() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
     let mut parameters = fixture.network.genesis.parameters.clone();
@@ -95,8 +128,7 @@ async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_ans
     buyer.api.submit_trades(&[unpayable]).await.unwrap();
     let config = buyer.stop().await;
     fill_outbox(&fixture, &config).await;
-    let buyer = MemberProcess::spawn(config).await;
-    buyer.wait_until_ready_within(FULL_OUTBOX_START_TIMEOUT).await;
+    let buyer = start_on_full_outbox(config).await;
 
     let api = buyer.config.api.as_ref().unwrap();
     let token = load_secret(&api.token_file).unwrap();

@@ -65,6 +65,16 @@ async fn counterparty_instructions_include_trades_that_are_accepted_meanwhile() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counterparty_hold_of_a_queued_trade_applies_at_its_acceptance() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    let request = json!({ "instruction": "hold", "counterparty": get_bic(SELLER) });
+    confirm_request(&buyer, "instructions", request).await;
+    accept_queued_trades(&fixture, &buyer).await;
+    assert!(is_held(&buyer, "T").await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queued_repeat_of_a_settled_trade_cannot_be_held() {
     let fixture = ProcessFixture::start_today().await;
     let (buyer, _seller) = fixture.start_members().await;
