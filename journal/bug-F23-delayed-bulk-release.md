@@ -13,6 +13,6 @@ the delayed request, which would select newer trades.
 **Rejected.** Reserving all sequences at the start: the selection is not known until the books are current, and 256 unanswered sequences would block a funding answer.
 Ending the request when its caller leaves misses a silent connection.
 
-**Cost.** One hash and one table entry for each instructed trade, with at most 524,288 entries.
+**Cost.** One hash and one table entry for each instructed trade, with at most 524,288 entries. F292 raised that limit.
 
 **Test.** `delayed_bulk_release_skips_the_trades_that_were_held_later`.

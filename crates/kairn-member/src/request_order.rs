@@ -23,8 +23,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::MemberError;
 
-/// A [`ChangeTable`] above this size evicts its older half.
-const MAX_RECORDED_CHANGES: usize = 1 << 19;
+/// A [`ChangeTable`] above this size evicts its older half. The other half must hold the changes of
+/// the largest instruction, because all its requests have one token.
+const MAX_RECORDED_CHANGES: usize = 1 << 22;
 
 /// A value of a counter that only increases while the process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,8 +195,17 @@ impl<K> Default for ChangeTable<K> {
 impl<K: Eq + Hash> ChangeTable<K> {
     /// Returns whether `key` may have been set to another value than `value` after `position`.
     fn has_later_change(&self, key: &K, value: u64, position: Position) -> bool {
-        position < self.floor
-            || self.changes.get(key).is_some_and(|it| it.get_conflict_position(value) > position)
+        position < self.floor || self.has_recorded_change(key, value, position)
+    }
+
+    /// Like [`Self::has_later_change`], but ignores the evicted changes.
+    fn has_recorded_change(&self, key: &K, value: u64, position: Position) -> bool {
+        self.changes.get(key).is_some_and(|it| it.get_conflict_position(value) > position)
+    }
+
+    /// Fails if a change after `position` may have been evicted.
+    fn check_floor(&self, position: Position) -> Result<(), MemberError> {
+        if position < self.floor { Err(MemberError::StaleOrderToken) } else { Ok(()) }
     }
 
     fn record_change(&mut self, key: K, value: u64, position: Position) {
@@ -305,7 +315,7 @@ impl RequestOrder {
     }
 
     pub fn is_superseded(&self, change: &Change, position: Position) -> bool {
-        self.changes.lock().has_later_change(&change.subject, change.value, position)
+        self.changes.lock().has_recorded_change(&change.subject, change.value, position)
     }
 
     /// Records all of `changes`, or none if one is superseded. The caller must fix their order in the
@@ -316,8 +326,11 @@ impl RequestOrder {
         position: Position,
     ) -> Result<(), MemberError> {
         let mut table = self.changes.lock();
-        if changes.iter().any(|it| table.has_later_change(&it.subject, it.value, position)) {
+        if changes.iter().any(|it| table.has_recorded_change(&it.subject, it.value, position)) {
             return Err(MemberError::RequestSuperseded);
+        }
+        if !changes.is_empty() {
+            table.check_floor(position)?;
         }
         for change in changes.iter().filter(|change| change.is_superseding) {
             table.record_change(change.subject, change.value, position);
@@ -404,6 +417,11 @@ impl RequestOrder {
         }
     }
 
+    /// Fails if [`Self::check_submission`] fails for every trade at `position`, because of an eviction.
+    pub fn check_barrier_floor(&self, position: Position) -> Result<(), MemberError> {
+        self.submission_barriers.lock().check_floor(position)
+    }
+
     pub fn check_submission(
         &self,
         mut trades: impl Iterator<Item = TradeSubject>,
@@ -432,7 +450,24 @@ mod tests {
         }
         assert!(order.changes.lock().changes.len() <= MAX_RECORDED_CHANGES);
         assert!(order.is_superseded(&create_change(0, Instruction::Release), bulk));
-        assert!(order.is_superseded(&create_change(1, Instruction::Hold), earliest));
+        // The change that would supersede it is evicted, so the caller must decide about a repeat.
+        let result = order.record_changes(&[create_change(1, Instruction::Hold)], earliest);
+        assert!(matches!(result, Err(MemberError::StaleOrderToken)), "{result:?}");
+        assert!(!order.is_superseded(&Change::from_funding_setting(false), earliest));
+    }
+
+    #[test]
+    fn release_of_two_million_trades_refuses_no_request_for_another_trade() {
+        let order = RequestOrder::new(1);
+        let [earlier, bulk] = [(); 2].map(|()| order.take_position());
+        for trade in (1..2_000_000).map(TradeSubject) {
+            let release = Change::from_instruction(trade, Instruction::Release);
+            order.record_changes(&[release], bulk).unwrap();
+            order.add_release_barriers([trade].into_iter(), bulk);
+        }
+        order.check_submission([TradeSubject(0)].into_iter(), bulk).unwrap();
+        let hold = Change::from_instruction(TradeSubject(0), Instruction::Hold);
+        order.record_changes(&[hold, Change::from_funding_setting(false)], earlier).unwrap();
     }
 
     #[test]

@@ -56,6 +56,7 @@ impl QueuedTrades {
                 && order.check_submission([trade.to_subject()].into_iter(), position).is_ok()
         });
         let rows = context.disk.environment.run_blocking(move || rows.collect()).await;
+        context.order.check_barrier_floor(position)?;
         wait_for_accepted_trades(node).await.map(|()| Self(rows))
     }
 

@@ -283,7 +283,11 @@ async fn find_ids_reused_by_rows(
             || order.check_submission(subjects, position).is_err()
     };
     let search = move || trades.into_iter().filter(is_reused).map(|(index, ..)| index).collect();
-    Ok(context.disk.environment.run_blocking(search).await)
+    let indexes: Vec<_> = context.disk.environment.run_blocking(search).await;
+    if !indexes.is_empty() {
+        context.order.check_barrier_floor(position)?;
+    }
+    Ok(indexes)
 }
 
 /// Returns the index of each of `trades` whose id also exists on another of `dates`.
