@@ -1,6 +1,6 @@
 # F282: at the limit of marks, an id that is marked for a counterparty cannot be held or released
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F263](bug-F263-release-for-other-counterparty.md) found it. By the code, that fix caused it. It is minor: it needs over 2^21 queued trades, and the request reports its failure.
 
@@ -10,8 +10,10 @@ It showed in 2 of 2 runs, and not with 100,000 trades.
 
 **Cause.** `get_or_insert_mark` (`kairn-ledger/src/admission/marked_ids.rs`) counts keys, and an instruction by id needs a second key beside the counterparty's. By the code, such an id also gets no mark for a withdrawal or for a needed match.
 
-**Proposed fix.** Admit the key `(id, None)` beyond the limit if the id has any mark, here and in the auditor's `mark_id`. That at most doubles the table.
+**Fix.** At the limit, an id that has a mark still gets its own mark, and its first one for a counterparty. The second case is the same mistake: a hold for a counterparty failed for an id that was released by id. The auditor's `mark_id` does the same.
 
-**Why it is open.** It changes a ledger result and the auditor, and was not built yet. The request fails with its reason, and `hold --counterparty` still holds the trade.
+**Rejected.** Counting ids instead of marks, which lets one id have a mark for each member.
 
-**Test.** `id_with_a_counterpartys_mark_can_be_held_at_the_limit_of_marks` (kairn-ledger) is expected to fail.
+**Cost.** A member can have up to two more marks for each of its 2^21 marked ids. An id that is marked for one counterparty gets no mark for a second at the limit, and that instruction reports its failure.
+
+**Test.** `marked_id_can_be_instructed_in_either_way_at_the_limit_of_marks` (kairn-ledger). No test runs the auditor at the limit.

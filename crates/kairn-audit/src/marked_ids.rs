@@ -46,7 +46,12 @@ impl MarkedIds {
     pub(crate) fn mark_id(&mut self, origin: (MemberId, u64), id: ScopedId) -> Option<&mut Mark> {
         let ids = self.by_member.entry(origin.0).or_default();
         if ids.len() >= MAX_MARKED_IDS {
-            return ids.get_mut(&id);
+            // A marked id still gets its general mark, and its first mark for a counterparty.
+            let scopes = ids.range((id.0, None)..).take_while(|(it, _)| it.0 == id.0);
+            let scopes = Vec::from_iter(scopes.take(2).map(|(it, _)| it.1));
+            if scopes.is_empty() || (id.1.is_some() && scopes != [None]) {
+                return ids.get_mut(&id);
+            }
         }
         Some(ids.entry(id).or_insert(Mark { sequence: origin.1, ..Mark::default() }))
     }

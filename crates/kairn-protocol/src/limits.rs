@@ -33,5 +33,5 @@ pub const MAX_DEPOSIT_REFERENCE_BYTES: usize = 128;
 pub const MAX_TRADE_LOOKUPS: usize = 8192;
 /// The most ids in one `MarkedDates` query. This many of the longest fit the 16 KiB that a replica reads.
 pub const MAX_IDS_PER_QUERY: usize = 256;
-/// The most rejected or held ids of one member that the ledger remembers in the retention window.
+/// With this many marks of one member in the retention window, the ledger marks no further id.
 pub const MAX_MARKED_IDS: usize = 1 << 21;

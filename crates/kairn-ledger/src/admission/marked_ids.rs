@@ -39,7 +39,8 @@ impl MarkedIds {
             .unwrap_or_default()
     }
 
-    /// Returns `None` for a further id of a member that has [`MAX_MARKED_IDS`].
+    /// Once `member` has [`MAX_MARKED_IDS`] marks, it returns `None` for a further id, and for a further
+    /// counterparty of an id. So each of at most that many ids gains at most two marks beyond the limit.
     pub fn get_or_insert_mark(
         &mut self,
         member: MemberId,
@@ -47,7 +48,12 @@ impl MarkedIds {
         sequence: u64,
     ) -> Option<&mut IdMark> {
         let marks = Arc::make_mut(self.marks.entry(member).or_default());
-        (marks.len() < MAX_MARKED_IDS || marks.contains_key(&key))
+        let (id, counterparty) = key;
+        let is_first_of_its_kind = || {
+            let last = marks.range((id, None)..=(id, Some(MemberId(u16::MAX)))).next_back();
+            last.is_some_and(|((_, marked), _)| counterparty.is_none() || marked.is_none())
+        };
+        (marks.len() < MAX_MARKED_IDS || marks.contains_key(&key) || is_first_of_its_kind())
             .then(|| marks.entry(key).or_insert(IdMark { sequence, ..IdMark::default() }))
     }
 

@@ -199,15 +199,36 @@ fn earlier_rules_hold_no_id() {
 }
 
 #[test]
-#[should_panic(expected = "known issue F282")]
-fn id_with_a_counterpartys_mark_can_be_held_at_the_limit_of_marks() {
+fn marked_id_can_be_instructed_in_either_way_at_the_limit_of_marks() {
+    use InstructionResult::{Applied, Skipped};
     let mut network = create_network();
-    let ids = Vec::from_iter((0..limits::MAX_MARKED_IDS).map(|it| (TODAY, TradeKey(it as u128))));
+    let build_command = |trade_id, counterparty, is_held| Command::SetIdHolds {
+        is_held,
+        counterparty,
+        ids: vec![(TODAY, compute_key(trade_id))],
+    };
+    network.send(ALICE, build_command("held by id", Some(BOB), false));
+    network.send(ALICE, build_command("released by id", Some(BOB), true));
+    network.send(ALICE, build_command("held for BOB", None, false));
+    let ids = Vec::from_iter((3..limits::MAX_MARKED_IDS).map(|it| (TODAY, TradeKey(it as u128))));
     for ids in ids.chunks(limits::MAX_COMMAND_ITEMS) {
-        let command =
-            Command::SetIdHolds { is_held: false, counterparty: Some(BOB), ids: ids.to_vec() };
-        assert!(matches!(network.send(ALICE, command), Outcome::Applied(_)));
+        network.send(ALICE, build_id_holds(ids.to_vec(), false));
     }
-    let outcome = network.send(ALICE, build_id_holds(vec![ids[0]], true));
-    assert_eq!(outcome, build_outcome(InstructionResult::Applied), "known issue F282");
+    for (trade_id, counterparty, is_held, expected) in [
+        ("held by id", None, true, Applied),
+        ("released by id", None, false, Applied),
+        ("held for BOB", Some(BOB), true, Applied),
+        ("held for BOB", Some(CAROL), true, Skipped),
+        ("further", Some(BOB), true, Skipped),
+        ("further", None, true, Skipped),
+    ] {
+        let outcome = network.send(ALICE, build_command(trade_id, counterparty, is_held));
+        assert_eq!(outcome, build_outcome(expected), "{trade_id}, {counterparty:?}");
+    }
+    for trade_id in ["held by id", "released by id", "held for BOB"] {
+        let ack = network.submit_row(ALICE, TODAY, trade_id, build_purchase(BOB, BOND, 1, 1));
+        let TradeAck::Accepted(trade) = ack else { panic!("{trade_id} got {ack:?}") };
+        let is_held = network.list_events(ALICE).contains(&Event::IdHoldApplied { trade });
+        assert_eq!(is_held, trade_id.starts_with("held"), "{trade_id}");
+    }
 }
