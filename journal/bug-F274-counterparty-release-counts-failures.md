@@ -1,6 +1,6 @@
 # F274: a release for a counterparty counts the trades that it let settle as failed
 
-Status: open
+Status: fixed
 
 A model testing the fixes of [F243](bug-F243-counterparty-release-leaves-hold.md) and [F265](bug-F265-release-of-queued-reported-failed.md) found it. It is minor: the report is wrong, and no payment is.
 
@@ -11,10 +11,11 @@ The request must last for about a batch interval, so batches of 10 s need millio
 **Cause.** From the code: since the fix of F243, `instruct_rejected_rows` (`kairn-member/src/api/id_holds.rs`) sends `SetCounterpartyHold` first, which also lifts the holds of the rows that are still queued.
 A row that is accepted after it, and before its `SetIdHolds`, is released. But the new mark remains, so `instruct_selected_ids` takes the trade as not released, and it fails if it is reserved or final by then.
 
-**Proposed fix.** For a release, send `SetCounterpartyHold` last, after the marks and the pending trades. Then wait for the books, and release the trades with the counterparty that were accepted with a hold meanwhile.
-Or count a trade as released if it was in the selection, and its number is not below the next trade number at that command.
+**Fix.** A release sends `SetCounterpartyHold` after the marks of the queued trades (`release_rejected_rows`). A row that is accepted before its mark is thus still held, and is released by its number.
+A rejected row can now be accepted with its hold during the request. So the node then waits for the books, and adds the held trades with the counterparty that the selection lacks. It adds none if a later instruction for the counterparty has superseded the command.
 
-**Why it is open.** It was found shortly before the release, and neither proposal has been tried. The first reorders the commands that decide which trades are held, and the second needs a trade number that the receipt of
-`SetCounterpartyHold` lacks. A mistake in either could leave a trade held or hide a failure, which is worse than a count that is too high.
+**Rejected.** Counting a trade as released by its number, which needs a new receipt.
 
-**Test.** `test_release_for_a_counterparty_counts_each_released_trade`, a race.
+**Cost.** A release for a counterparty waits for the books once more, and reads the member's instructed trades.
+
+**Tests.** `release_for_a_counterparty_counts_each_released_trade` and `release_for_a_counterparty_includes_a_rejected_row_that_is_accepted_meanwhile` (kairn-member).

@@ -5,7 +5,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    Command, HistoryEpochId, Instruction, MemberId, RULES_5, TradeId, limits::MAX_IDS_PER_QUERY,
+    Command, HistoryEpochId, Instruction, MemberId, RULES_5, TradeId, TradeNumber,
+    limits::MAX_IDS_PER_QUERY,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
@@ -20,7 +21,7 @@ use super::{
     state::NETWORK_TIMEOUT,
 };
 use crate::{
-    MemberError, MemberNode, NewTrade,
+    Books, MemberError, MemberNode, NewTrade,
     request_order::{Change, RequestStart, TradeSubject},
 };
 
@@ -70,18 +71,69 @@ async fn find_marked_ids(
     Ok(ids)
 }
 
-/// Instructs the rows with `counterparty` that were rejected after a hold or a loss of data, which only the
-/// ledger knows, and returns the queued ones. The books then have each other trade with it.
-pub(super) async fn instruct_rejected_rows(
+/// Returns the queued trades with `counterparty`. The books then have each other trade with it. For a
+/// hold, it first holds the rows that were rejected after a loss of data, which only the ledger knows.
+pub(super) async fn prepare_counterparty_ids(
     node: &MemberNode,
     (instruction, start): (Instruction, RequestStart),
     counterparty: MemberId,
 ) -> Result<Vec<DatedId>, ApiError> {
     let ids = list_queued_ids(node, move |trade| trade.terms.counterparty == counterparty).await;
-    let (context, is_held) = (node.context(), instruction == Instruction::Hold);
-    if is_held && context.history_epoch == HistoryEpochId(0) {
-        return wait_for_accepted_trades(node).await.map(|()| ids);
+    if instruction == Instruction::Hold && node.context().history_epoch != HistoryEpochId(0) {
+        instruct_rejected_rows(node, (instruction, start), counterparty).await?;
+    } else {
+        wait_for_accepted_trades(node).await?;
     }
+    Ok(ids)
+}
+
+/// Releases the rejected rows with `counterparty`. Returns the trades with it that the member holds, other
+/// than the pending ones of `selection` and those with `queued_ids`: such a row may have been accepted.
+///
+/// It must follow the release of `queued_ids`. It would let those settle before their marks are set, and
+/// [`instruct_selected_ids`] would count them as failed.
+pub(super) async fn release_rejected_rows(
+    node: &MemberNode,
+    start: RequestStart,
+    counterparty: MemberId,
+    selection: &Selection,
+    queued_ids: Vec<DatedId>,
+) -> Result<Vec<TradeNumber>, ApiError> {
+    let request = (Instruction::Release, start);
+    if !instruct_rejected_rows(node, request, counterparty)
+        .await
+        .map_err(create_unanswered_error)?
+    {
+        return Ok(Vec::new());
+    }
+    let selected = Vec::from_iter(selection.iter().filter_map(|selected| match selected {
+        Ok(SelectedTrade::Pending(number)) => Some(*number),
+        _ => None,
+    }));
+    let list_held = move |books: &Books| {
+        let selected = FxHashSet::from_iter(selected);
+        let held = books
+            .iter_instructions()
+            .filter(|(it, state)| state.own.is_held && !selected.contains(it));
+        let trades = held.filter_map(|(number, _)| Some(books.find_pending(number)?.trade));
+        let trades = trades.filter(|trade| trade.terms.counterparty == counterparty);
+        let mut numbers =
+            FxHashMap::from_iter(trades.map(|it| ((it.trade_date, it.trade_id), it.number)));
+        for id in &queued_ids {
+            numbers.remove(id);
+        }
+        numbers.into_values().collect()
+    };
+    Ok(node.scan_books(list_held).await)
+}
+
+/// Returns false if a later request has superseded this one. The books then have each accepted trade.
+async fn instruct_rejected_rows(
+    node: &MemberNode,
+    (instruction, start): (Instruction, RequestStart),
+    counterparty: MemberId,
+) -> Result<bool, ApiError> {
+    let (context, is_held) = (node.context(), instruction == Instruction::Hold);
     let command = Command::SetCounterpartyHold { counterparty, is_held };
     let mut changes = Change::list_for_command(&command);
     if !is_held {
@@ -90,12 +142,13 @@ pub(super) async fn instruct_rejected_rows(
         changes.push(Change::from_selection(counterparty, instruction, position));
     }
     let execution = context.execute_back_office_command(command, None, Some((start, changes)));
-    match timeout(NETWORK_TIMEOUT, execution).await {
-        Ok(Ok(_) | Err(MemberError::RequestSuperseded)) => {}
+    let is_applied = match timeout(NETWORK_TIMEOUT, execution).await {
+        Ok(Ok(_)) => true,
+        Ok(Err(MemberError::RequestSuperseded)) => false,
         result => return Err(create_unanswered_error(result)),
-    }
+    };
     wait_for_accepted_trades(node).await.map_err(create_unanswered_error)?;
-    Ok(ids)
+    Ok(is_applied)
 }
 
 /// Holds or releases those of `ids` that `selection` has as `Queued`. Those that remain so need no
@@ -103,11 +156,12 @@ pub(super) async fn instruct_rejected_rows(
 pub(super) async fn instruct_selected_ids(
     node: &MemberNode,
     request @ (instruction, _): (Instruction, RequestStart),
-    mut ids: Vec<DatedId>,
+    ids: &[DatedId],
     counterparty: Option<MemberId>,
     selection: &mut Selection,
 ) -> Result<(), ApiError> {
     let mut subjects = collect_queued_subjects(selection);
+    let mut ids = ids.to_vec();
     ids.retain(|(date, trade_id)| subjects.remove(&TradeSubject::new(*date, trade_id)));
     if ids.is_empty() {
         return Ok(());

@@ -79,6 +79,7 @@ pub(super) async fn instruct_trades(
         instruct_pending_trades(&state, &node, request, &selection, &mut results).await?;
     }
     unaccepted.instruct_selected(&node, request, counterparty, &mut selection).await?;
+    results.resize(selection.len(), None);
     instruct_pending_trades(&state, &node, request, &selection, &mut results).await?;
     wait_for_own_commands(&node).await;
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());

@@ -15,8 +15,8 @@ use super::{
     ApiState,
     error::ApiError,
     id_holds::{
-        find_listed_ids, has_rules_5, instruct_rejected_rows, instruct_selected_ids,
-        list_queued_ids,
+        find_listed_ids, has_rules_5, instruct_selected_ids, list_queued_ids,
+        prepare_counterparty_ids, release_rejected_rows,
     },
     queued_trades::{
         DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, find_numbers,
@@ -67,18 +67,24 @@ impl UnacceptedTrades {
         }
     }
 
-    /// `counterparty` is the one for which the trades were selected, if any.
+    /// `counterparty` is the one for which the trades were selected, if any. A release for it may add
+    /// pending trades to `selection`.
     pub async fn instruct_selected(
         self,
         node: &MemberNode,
-        request @ (_, start): (Instruction, RequestStart),
+        request @ (instruction, start): (Instruction, RequestStart),
         counterparty: Option<MemberId>,
         selection: &mut Selection,
     ) -> Result<(), ApiError> {
         match self {
             Self::Rows(rows) => rows.withdraw_selected(node, start, counterparty, selection).await,
             Self::Ids(ids) => {
-                instruct_selected_ids(node, request, ids, counterparty, selection).await
+                instruct_selected_ids(node, request, &ids, counterparty, selection).await?;
+                if let (Instruction::Release, Some(member)) = (instruction, counterparty) {
+                    let held = release_rejected_rows(node, start, member, selection, ids).await?;
+                    selection.extend(held.into_iter().map(SelectedTrade::Pending).map(Ok));
+                }
+                Ok(())
             }
             Self::Failing(_) => {
                 let queued =
@@ -181,7 +187,7 @@ pub(super) async fn find_unaccepted_trade(
     }
 }
 
-/// Returns the trades with `counterparty`, and instructs the rejected ones.
+/// Returns the trades with `counterparty`, and for a hold instructs the rejected ones.
 pub(super) async fn select_counterparty_trades(
     node: &MemberNode,
     request @ (instruction, start): (Instruction, RequestStart),
@@ -189,8 +195,7 @@ pub(super) async fn select_counterparty_trades(
 ) -> Result<(Selection, UnacceptedTrades), ApiError> {
     let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
     let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
-        let ids = instruct_rejected_rows(node, request, counterparty).await?;
-        UnacceptedTrades::Ids(ids)
+        UnacceptedTrades::Ids(prepare_counterparty_ids(node, request, counterparty).await?)
     } else if instruction == Instruction::Release {
         UnacceptedTrades::Failing(Vec::new())
     } else if instruction == Instruction::Cancel

@@ -1,5 +1,6 @@
 //! Holds and releases of trades that are still queued.
 
+use kairn_member::api::types::TradeState;
 use kairn_protocol::{Command, MemberId, Parameters, Query};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
@@ -79,7 +80,7 @@ async fn queued_repeat_of_a_settled_trade_cannot_be_held() {
     let fixture = ProcessFixture::start_today().await;
     let (buyer, _seller) = fixture.start_members().await;
     buyer.api.submit_trades(&[fixture.create_trade("SETTLED", 1)]).await.unwrap();
-    wait_for_state(&buyer.api, "SETTLED", kairn_member::api::types::TradeState::Settled).await;
+    wait_for_state(&buyer.api, "SETTLED", TradeState::Settled).await;
     fill_paused_batch(&fixture, &buyer, &["T", "SETTLED"].map(String::from)).await;
     let request = begin_request(&buyer, "commands", build_request("hold", "SETTLED")).await;
     assert_eq!(send_request(request).await.0, StatusCode::UNPROCESSABLE_ENTITY);
@@ -147,15 +148,30 @@ async fn start_gated_buyer(fixture: &ProcessFixture) -> (MemberProcess, QueryGat
 
 /// Sends a bulk instruction, and runs `step` between its marks and its search for accepted ids.
 async fn instruct_around_step(
+    gated_buyer: (&MemberProcess, &QueryGate),
+    request: Value,
+    step: impl Future<Output = ()>,
+) -> Value {
+    instruct_around_query(gated_buyer, request, is_id_search, step).await
+}
+
+fn is_id_search(query: &Query) -> bool {
+    matches!(query, Query::TradeDates { .. })
+}
+
+/// Sends a bulk instruction, and runs `step` before its first query that satisfies `is_delayed`.
+async fn instruct_around_query(
     (buyer, query_gate): (&MemberProcess, &QueryGate),
     request: Value,
+    mut is_delayed: impl FnMut(&Query) -> bool,
     step: impl Future<Output = ()>,
 ) -> Value {
     let (sender, mut queries) = tokio::sync::mpsc::unbounded_channel();
     *query_gate.lock() = Some(sender);
     let run_step = async {
         let _guard = loop {
-            if let (Query::TradeDates { .. }, guard) = queries.recv().await.unwrap() {
+            let (query, guard) = queries.recv().await.unwrap();
+            if is_delayed(&query) {
                 break guard;
             }
         };
@@ -177,10 +193,65 @@ async fn bulk_release_that_lets_a_queued_trade_settle_counts_as_applied() {
         accept_queued_trades(&fixture, &buyer).await;
         let resumption = Command::SetPaused { is_paused: false };
         fixture.connect("operator").execute(&resumption).await.unwrap();
-        wait_for_state(&buyer.api, "T", kairn_member::api::types::TradeState::Settled).await;
+        wait_for_state(&buyer.api, "T", TradeState::Settled).await;
     };
     let report = instruct_around_step((&buyer, &query_gate), request, settle_trade).await;
     assert_eq!([&report["applied_count"], &report["failed_count"]], [1, 0], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn release_for_a_counterparty_counts_each_released_trade() {
+    for is_after_marks in [false, true] {
+        let mut has_queried_rules = false;
+        // The first wait for the books after the query of the rules precedes the marks.
+        let is_delayed = |query: &Query| {
+            has_queried_rules |= matches!(query, Query::Network { .. });
+            match is_after_marks {
+                true => is_id_search(query),
+                false => has_queried_rules && matches!(query, Query::Identity),
+            }
+        };
+        let fixture = ProcessFixture::start_today().await;
+        let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+        let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+        let [hold, release] = ["hold", "release"]
+            .map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
+        confirm_request(&buyer, "instructions", hold).await;
+        let run_batch = async {
+            accept_queued_trades(&fixture, &buyer).await;
+            let resumption = Command::SetPaused { is_paused: false };
+            fixture.connect("operator").execute(&resumption).await.unwrap();
+            seller.api.submit_trades(&[fixture.create_trade("LAST", 1)]).await.unwrap();
+            wait_for_state(&seller.api, "LAST", TradeState::Settled).await;
+        };
+        let report =
+            instruct_around_query((&buyer, &query_gate), release, is_delayed, run_batch).await;
+        assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
+        wait_for_state(&buyer.api, "T", TradeState::Settled).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn release_for_a_counterparty_includes_a_rejected_row_that_is_accepted_meanwhile() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    let [hold, release] =
+        ["hold", "release"].map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
+    confirm_request(&buyer, "instructions", hold).await;
+    let operator = fixture.connect("operator");
+    let create_suspension = |is_suspended| Command::SetSuspended { member: SELLER, is_suspended };
+    operator.execute(&create_suspension(true)).await.unwrap();
+    accept_queued_trades(&fixture, &buyer).await;
+    operator.execute(&create_suspension(false)).await.unwrap();
+    fill_paused_batch(&fixture, &buyer, &["QUEUED".to_owned()]).await;
+    let submit_again = async {
+        accept_queued_trades(&fixture, &buyer).await;
+        buyer.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+        assert!(is_held(&buyer, "T").await);
+    };
+    let report = instruct_around_step((&buyer, &query_gate), release, submit_again).await;
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [3, 0], "{report}");
+    assert!(!is_held(&buyer, "T").await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
