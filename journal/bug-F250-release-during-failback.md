@@ -1,6 +1,6 @@
 # F250: a release during the failback's check is undone by the queued conflicting row
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F130](bug-F130-failback-holds-released-trade.md) found it. That fix is incomplete. The trade only waits, and an event reports the hold.
 
@@ -11,9 +11,13 @@ The window is a few milliseconds on an idle host, and includes the claim's disk 
 **Cause.** `RoleManager::update_role` (`kairn-member/src/role.rs`) calls `check_inherited_rows` before it claims the epoch. The other node can confirm a release until the claim applies, and nothing checks again.
 By the code, a node that crashes between `store_role` and its claim also becomes active at its next start without a check, however much later that is.
 
-**Proposed fix.** After the claim, wait for the books to reach `claim_index` and check again, before the outbox signs an inherited row. Or make the claim conditional on the member's sequence at the check, so that the ledger rejects it after a later command.
+**Fix.** Unlike a release before the check, this one has a known order. A node that is not active queues no row, so a release that it first sees after the check is later than all of its rows.
+From the check on, the outbox records the member's releases. After the claim, the node waits for its books, removes the conflict flag of each row that conflicts with such a trade, and only then becomes active (`apply_late_releases`).
+So both calls succeed, the trade stays released, and the row is rejected for its terms. An instruction of the counterparty does not count, nor does a release that a node sends by itself.
 
-**Why it is open.** Both proposals were checked against the code, and neither was built. A check after the claim comes when the other node is already superseded: failing then leaves the member without an active node,
-and going on without the row's flag lets a disputed trade settle ([F181](bug-F181-earlier-release-strips-later-conflict.md)). A conditional claim is a new ledger command, and a busy active node would make it fail at each attempt. The member can release the trade again.
+**Rejected.** Failing the promotion after the claim leaves the member without an active node. A conditional claim is a new ledger command, and a busy active node would make it fail at each attempt.
+Removing the flag for an earlier release too lets a disputed trade settle ([F181](bug-F181-earlier-release-strips-later-conflict.md)).
 
-**Test.** `test_failback_undoes_no_concurrent_release` in `tests/known_issues` is expected to fail.
+**Cost.** The promotion of a node with queued trades waits for its books once more. The record is in memory, so a crash during the promotion leaves the flag, and the next start is that of [F251](bug-F251-returning-original-holds-released-trade.md).
+
+**Test.** `failback_undoes_no_release_at_any_time_of_the_promotion` (kairn-member).

@@ -1,15 +1,11 @@
 """A conflicting row waits in a node's outbox while another node of the member releases its trade."""
 
 import shutil
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 from running_network import shift_ports
-
-import kairn
 
 SECOND_NODE = "members/second"
 
@@ -46,36 +42,6 @@ def get_hold_state(network, trade):
         first.submit_trade(replace(trade, trade_id="LAST"))
         first.get_projection()
         return first.get_trade(trade.trade_id).pending.is_held
-
-
-@pytest.mark.parametrize(
-    "is_concurrent", [pytest.param(True, marks=mark_known_issue("F250", is_race=True)), False]
-)
-def test_failback_undoes_no_concurrent_release(network, is_concurrent):
-    copy_node(network, "data*")
-    network.set_option(SECOND_NODE, "standby", "true")
-    trade = queue_conflict_and_crash(network)
-    network.run_command("promote", "--as", "second")
-    start_first_node(network)
-    with network.connect_buyer() as first, network.connect_member("second") as second:
-
-        def promote_first(delay_seconds):
-            time.sleep(delay_seconds)
-            return first.promote_node()
-
-        # Each attempt starts the promotion 0.25 ms earlier, until it precedes the release.
-        for offset_seconds in [it / 4000 for it in range(-20, 400)] if is_concurrent else [-1]:
-            second.hold_trade(trade.trade_id, trade.trade_date)
-            with ThreadPoolExecutor(2) as executor:
-                promotion = executor.submit(promote_first, max(-offset_seconds, 0))
-                time.sleep(max(offset_seconds, 0))
-                release = executor.submit(second.release_trade, trade.trade_id, trade.trade_date)
-            if promotion.exception() is None:
-                is_undone = release.exception() is None and get_hold_state(network, trade)
-                check_promise(not is_undone, "the failback held a trade after its release")
-                return
-            assert isinstance(promotion.exception(), kairn.ApiError)
-            assert promotion.exception().code == "conflicts_with_release"
 
 
 @pytest.mark.parametrize("is_copy", [pytest.param(True, marks=mark_known_issue("F251")), False])

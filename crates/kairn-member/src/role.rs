@@ -20,7 +20,7 @@ use crate::{
     last_run::{begin_run, has_location_changed, has_run_ended},
     liveness::probe_active_node,
     outbox::OutboxState,
-    released_conflicts::check_inherited_rows,
+    released_conflicts::{apply_late_releases, check_inherited_rows},
     request_order::RequestStart,
 };
 
@@ -173,6 +173,7 @@ impl RoleManager {
                 () = self.context.role.check_requested.notified() => None,
             };
             let result = self.update_role(promotion.as_ref()).await?;
+            self.context.outbox.update(|outbox| outbox.late_releases = None);
             if promotion.is_some() && result.is_ok() {
                 self.context.confirm_known_results();
             }
@@ -300,6 +301,7 @@ impl RoleManager {
             // The suspended commands are then signed again at once, and so keep their order.
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
+        apply_late_releases(&context, state.claim_index).await;
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
         context.order.record_epoch(state.epoch, is_renewal);
         self.publish_state(state);

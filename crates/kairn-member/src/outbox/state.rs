@@ -9,7 +9,8 @@ use std::{
 use bytes::Bytes;
 use kairn_protocol::{
     BatchId, Identity, Instruction, LogIndex, MemberId, NodeEpoch, Outcome, Receipt,
-    RecordedCommand, Rejection, SignedCommand, TradeAck, TradeRejection, limits::MAX_SEQUENCE_GAP,
+    RecordedCommand, Rejection, SignedCommand, TradeAck, TradeNumber, TradeRejection,
+    limits::MAX_SEQUENCE_GAP,
 };
 use tokio::{sync::oneshot, time::Instant};
 
@@ -32,6 +33,7 @@ use super::{
 use crate::{
     MemberError,
     books::to_final_result,
+    released_conflicts::list_back_office_releases,
     request_order::{Change, RequestOrder},
     role::RoleState,
 };
@@ -74,6 +76,8 @@ pub(crate) struct OutboxState {
     pub(super) open: OpenCommands,
     pub(super) acknowledged: AcknowledgedGroups,
     pub(super) answers: AnswerTracker,
+    /// Present from a promotion's check of the inherited rows until its end: the trades released since.
+    pub late_releases: Option<BTreeSet<TradeNumber>>,
     pub(super) expired: ExpiredGroups,
     /// The answered commands, other than trade groups that hold nothing, that the stream has not shown yet.
     pub(super) unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
@@ -113,6 +117,7 @@ impl OutboxState {
             open: OpenCommands::new(),
             acknowledged: AcknowledgedGroups::default(),
             answers: AnswerTracker::default(),
+            late_releases: None,
             expired: ExpiredGroups::default(),
             unbooked: BTreeMap::new(),
             records,
@@ -366,6 +371,9 @@ impl OutboxState {
         }
         self.streamed_epoch = self.streamed_epoch.max(NodeEpoch::from_sequence(sequence));
         self.answers.note_recorded(command, outcome);
+        if let Some(trades) = &mut self.late_releases {
+            trades.extend(list_back_office_releases(recorded));
+        }
         self.expired.note_recorded(command, outcome, self.cursor);
         booked_count
     }

@@ -189,6 +189,34 @@ impl OutboxState {
         }
     }
 
+    /// Removes the conflict flag of each inherited row that satisfies `is_selected`. Such a row moves to the
+    /// end of the queue, so the ledger must have a trade with its id. The node must not be active.
+    pub fn clear_conflict_flags(&mut self, is_selected: impl Fn(&NewTrade) -> bool) {
+        let partition_rows = |rows: &StoredRows| -> (Vec<_>, Vec<_>) {
+            match rows.is_inherited && rows.holds_conflicts {
+                true => unpack_trades(rows.group).into_iter().partition(&is_selected),
+                false => Default::default(),
+            }
+        };
+        let mut chunks = Vec::new();
+        self.filter_groups(|rows| {
+            let (selected, _) = partition_rows(&rows);
+            if !selected.is_empty() {
+                let mut chunk = Chunk::new(&selected, false);
+                (chunk.stored.first_sequence, chunk.is_inherited) = (rows.first_sequence, true);
+                chunks.push(chunk);
+            }
+            None
+        });
+        // The new records precede the removals, so that a torn write loses no row.
+        chunks.into_iter().for_each(|chunk| self.queue.push_chunk(chunk, Instant::now()));
+        self.store_queue();
+        self.filter_groups(|rows| {
+            let (selected, remaining) = partition_rows(&rows);
+            (!selected.is_empty()).then_some(remaining)
+        });
+    }
+
     /// Replaces, also on disk, the rows of each group and sealed chunk for which `filter` returns others.
     /// No group that it changes may be in flight, and each such chunk must be stored.
     fn filter_groups(&mut self, mut filter: impl FnMut(StoredRows) -> Option<Vec<NewTrade>>) {

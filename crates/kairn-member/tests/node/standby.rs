@@ -8,7 +8,7 @@ use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use tokio::time::sleep;
 
-use crate::fixture::*;
+use crate::{fixture::*, process_fixture::wait_until};
 
 /// In simulated time.
 const MAX_CRASH_DELAY_MS: u64 = 160;
@@ -491,4 +491,51 @@ async fn failback_sends_the_rows_that_can_undo_no_release() {
         [disputed, held, matched].map(|it| books.get_instructions(it).own.is_held)
     };
     assert_eq!(buyer.read_books(list_holds).await, [true, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
+    let mut concurrent_count = 0;
+    for (delay_ms, is_bulk) in (1200..2200).step_by(100).zip([false, true].into_iter().cycle()) {
+        let mut fixture = Fixture::start(1, create_parameters()).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let standby =
+            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+        fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        let acks = submit_trades(&seller, 0..2).await;
+        let [TradeAck::Accepted(trade), TradeAck::Accepted(disputed)] = acks[..] else { panic!() };
+        fixture.set_isolated(BUYER, true);
+        let mut conflicts = create_trades(BUYER, 0..2);
+        conflicts.iter_mut().for_each(|row| row.terms.amount += 1);
+        buyer.submit_trades(conflicts).await.unwrap();
+        standby.promote().await.unwrap();
+        standby.execute_command(Command::Hold { trade }, None).await.unwrap();
+        fixture.set_isolated(BUYER, false);
+        wait_until(async || (buyer.role() == NodeRole::Superseded).then_some(())).await;
+        fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
+        let (promotion, release) = tokio::join!(await_bounded(buyer.promote()), async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let command = match is_bulk {
+                true => {
+                    Command::Instruct { instruction: Instruction::Release, trades: vec![trade] }
+                }
+                false => Command::Release { trade },
+            };
+            // The counterparty's release must not keep a row from holding its trade.
+            let own_release = standby.execute_command(command, (!is_bulk).then_some("key"));
+            let other_release = seller.execute_command(Command::Release { trade: disputed }, None);
+            tokio::join!(own_release, other_release).0
+        });
+        if let Err(error) = promotion {
+            assert!(matches!(error, MemberError::QueuedRowConflictsWithRelease(_)), "{error}");
+            continue;
+        }
+        concurrent_count += usize::from(release.is_ok());
+        wait_until(async || (buyer.get_outbox_status().trade_count == 0).then_some(())).await;
+        sleep(5 * BATCH_INTERVAL).await;
+        let list_holds =
+            move |books: &Books| [trade, disputed].map(|it| books.get_instructions(it).own.is_held);
+        assert_eq!(buyer.read_books(list_holds).await, [release.is_err(), true], "{delay_ms} ms");
+    }
+    assert!(concurrent_count >= 2, "the delays miss the time between the check and the claim");
 }
