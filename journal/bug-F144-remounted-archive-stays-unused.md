@@ -1,6 +1,6 @@
 # F144: an archive that is mounted again stays unused until a restart
 
-Status: open, for a hang that begins during a listing or a move
+Status: fixed
 
 A model testing the fix of [F55](bug-F55-unavailable-or-hung-archive.md) found it. That fix is incomplete.
 
@@ -13,8 +13,12 @@ replica copies them into `data_directory`. The control, which ends the blocked c
 **Fix.** While a call is overdue, the check sends a read-only probe, at intervals of a quarter of the hang's duration and at least 10 s, until 64 calls are blocked. If one returns, the overdue calls no longer count.
 There is still one worker. It begins each listing and move by reading `owner` in the pool, so a hang costs it only a timeout. An abandoned check reads `owner` again before it writes that file.
 
-**Rejected.** A second worker: the blocked one may wake later, and two would then move chunks. So a hang that begins during a listing or a move, and never ends, still needs a restart. No history is lost meanwhile.
+A hang that began during a listing or a move still blocked the worker. It now makes those calls on another thread, and waits for it without a timeout, until a probe is answered. That thread changes only the archive,
+and checks before each rename that it has not been abandoned. Only the worker changes the catalog or removes a local chunk. A rename that was already blocked can still apply late: it deletes no chunk, and
+at worst leaves one under another name, which then counts as missing and is copied from a peer.
 
-**Cost.** Up to 64 blocked threads, and a thread start for each listing and two for each move. If reads work and only writes hang, the 64 are used up in about 20 minutes.
+**Rejected.** A second worker: the blocked one may wake later, and two would then remove local chunks. A timeout for each move or listing would fail on a slow but healthy archive.
 
-**Tests.** `test_replica_uses_an_archive_that_was_mounted_again` in `tests/regressions`, and `probes_of_a_long_hang_use_a_bounded_number_of_threads` (kairn-storage). `test_replica_archives_again_after_a_hang_during_a_move` is expected to fail.
+**Cost.** Up to 64 blocked threads, and one more for each answered probe. Two thread starts for each listing, and three for each move. If reads work and only writes hang, the 64 are used up in about 20 minutes.
+
+**Tests.** `test_replica_uses_an_archive_that_was_mounted_again` in `tests/regressions`, and `probes_of_a_long_hang_use_a_bounded_number_of_threads` (kairn-storage). For a hang during a move, `test_replica_archives_again_after_a_hang_during_a_move` and `call_that_resumes_after_a_remount_finds_itself_abandoned`.

@@ -55,7 +55,7 @@ pub(crate) async fn monitor_directories(node: Arc<Node>) -> Result<(), ReplicaEr
     }
 }
 
-/// Runs on a worker, which stays blocked if the archive begins to hang during a listing or a move.
+/// Runs on a worker, which a hang that begins during a listing or a move blocks until a remount.
 pub(crate) async fn maintain_archive(node: Arc<Node>) -> Result<(), ReplicaError> {
     let mut lister = Lister::new(Tier::Archive);
     loop {

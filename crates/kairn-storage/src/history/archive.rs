@@ -3,16 +3,23 @@
 //! One thread calls the methods that list or change the archive. It holds no lock during its calls
 //! to the archive, so it is the only one that a hung mount blocks. All others use the
 //! [`super::call_pool`]. It begins each listing and each change with a read in that pool, so only a
-//! hang that starts during one blocks it.
+//! hang that starts during one blocks it, until the archive answers or is mounted again. The calls that
+//! it then abandons change only the archive, and never the catalog or a local file.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
+use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
     archive_owner::Archive,
-    call_pool::has_io_kind,
+    call_pool::{Mount, has_io_kind},
     catalog::{Catalog, Location, build_missing_error, to_range},
     check::list_directory,
     chunk::{Chunk, get_chunk_path},
@@ -36,6 +43,51 @@ impl Archive {
     fn read_id_in_pool(self: &Arc<Self>) -> Result<Option<u64>> {
         let archive = Arc::clone(self);
         self.pool.run_for_worker(move || Ok(archive.read_owner_file()?.get_archive_id()))
+    }
+
+    /// See [`super::call_pool::CallPool::run_until_remount`].
+    pub(super) fn run_until_remount<T: Send + 'static>(
+        self: &Arc<Self>,
+        call: impl FnOnce(&Self, &Mount) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let archive = Arc::clone(self);
+        self.pool.run_until_remount(move |mount| call(&archive, mount))
+    }
+
+    /// Durably copies the local `chunk`, and preserves another file that it would overwrite.
+    fn store_chunk(&self, chunk: &Chunk, mount: &Mount) -> Result<()> {
+        let (environment, batch_id) = (&self.environment, chunk.get_batch_id());
+        let mut copy = TemporaryFile::create(environment, &self.directory)?;
+        chunk.file.scan(|bytes| copy.append(bytes))?;
+        let path = get_chunk_path(&self.directory, batch_id);
+        let is_other_file = Chunk::open(environment, &self.directory, batch_id)
+            .map_or_else(|error| !error.is_missing(), |it| it.to_record() != chunk.to_record());
+        mount.check_current()?;
+        if is_other_file {
+            preserve_file(environment, &path, "replaced")?;
+            mount.check_current()?;
+        }
+        copy.publish(path)?.evict_from_page_cache();
+        Ok(())
+    }
+
+    /// Durably moves a chunk to `target`, and preserves a file that it would overwrite.
+    pub(super) fn rename_chunk(
+        self: &Arc<Self>,
+        batch_id: BatchId,
+        source: PathBuf,
+        target: PathBuf,
+    ) -> Result<()> {
+        self.run_until_remount(move |Self { environment, .. }, mount| {
+            let (file_system, path) = (&environment.file_system, get_chunk_path(&target, batch_id));
+            file_system.create_directory(&target)?;
+            mount.check_current()?;
+            preserve_file(environment, &path, "replaced")?;
+            mount.check_current()?;
+            file_system.rename_file(&get_chunk_path(&source, batch_id), &path)?;
+            file_system.sync_directory(&target)?;
+            Ok(file_system.sync_directory(&source)?)
+        })
     }
 
     fn list_chunks(&self, archive_id: Option<u64>, is_first_listing: bool) -> Result<Listing> {
@@ -95,11 +147,13 @@ impl Catalog {
     pub(super) fn list_archive(&self) -> Result<()> {
         let Some(archive) = &self.archive else { return Ok(()) };
         let is_first_listing = std::mem::take(&mut self.contents.lock().is_archive_listing_due);
-        let archive_id = self.read_id_for_worker(archive);
-        if archive_id.as_ref().is_err_and(|error| has_io_kind(error, io::ErrorKind::TimedOut)) {
+        let listing = self.read_id_for_worker(archive).and_then(|id| {
+            archive.run_until_remount(move |archive, _| archive.list_chunks(id, is_first_listing))
+        });
+        if listing.as_ref().is_err_and(|error| has_io_kind(error, io::ErrorKind::TimedOut)) {
             self.contents.lock().is_archive_listing_due = true;
         }
-        self.apply_listing(archive_id.and_then(|id| archive.list_chunks(id, is_first_listing)))
+        self.apply_listing(listing)
     }
 
     /// An archive that cannot be listed counts as empty.
@@ -174,19 +228,13 @@ impl Catalog {
         }
         self.record_damage(batch_id, chunk.verify())?;
         self.check_archive_id(archive)?;
-        let mut copy = TemporaryFile::create(environment, &archive.directory)?;
-        chunk.file.scan(|bytes| copy.append(bytes))?;
-        let path = get_chunk_path(&archive.directory, batch_id);
-        let existing = Chunk::open(environment, &archive.directory, batch_id);
-        if !existing.is_ok_and(|existing| existing.to_record() == chunk.to_record()) {
-            self.preserve_file(&path, "replaced")?;
-        }
-        copy.publish(path)?.evict_from_page_cache();
+        let record = chunk.to_record();
+        archive.run_until_remount(move |archive, mount| archive.store_chunk(&chunk, mount))?;
         // The volume may have been unmounted during the copy.
         self.check_archive_id(archive)?;
         let _maintenance = self.maintenance.lock();
         self.contents.lock().get_listing(Location::Archive).insert(to_range(batch_id));
-        if self.read_record(batch_id) != Some(chunk.to_record()) {
+        if self.read_record(batch_id) != Some(record) {
             return Err(build_missing_error(batch_id));
         }
         environment.file_system.remove_file(&local_path)?;
@@ -206,8 +254,11 @@ impl Catalog {
         for batch_id in batches.into_iter().flatten().map(BatchId) {
             let is_superseded = batch_id > last_batch
                 || self.read_record(batch_id).is_some_and(|record| {
-                    let chunk = Chunk::open(&self.environment, &archive.directory, batch_id);
-                    chunk.is_ok_and(|chunk| chunk.to_record() != record)
+                    let archived_record = archive.run_until_remount(move |archive, _| {
+                        Ok(Chunk::open(&archive.environment, &archive.directory, batch_id)?
+                            .to_record())
+                    });
+                    archived_record.is_ok_and(|it| it != record)
                 });
             if is_superseded {
                 self.withdraw_chunk(archive, batch_id)?;
@@ -219,33 +270,25 @@ impl Catalog {
 
     pub(super) fn withdraw_chunk(&self, archive: &Arc<Archive>, batch_id: BatchId) -> Result<()> {
         self.check_archive_id(archive)?;
-        self.rename_chunk(batch_id, &archive.directory, &archive.get_unverified_directory())?;
+        archive.rename_chunk(
+            batch_id,
+            archive.directory.clone(),
+            archive.get_unverified_directory(),
+        )?;
         self.contents.lock().get_listing(Location::Archive).remove(to_range(batch_id));
         Ok(())
     }
+}
 
-    /// Durably moves a chunk to `target`, and preserves a file that it would overwrite.
-    pub(super) fn rename_chunk(
-        &self,
-        batch_id: BatchId,
-        source: &Path,
-        target: &Path,
-    ) -> Result<()> {
-        let (file_system, path) = (&self.environment.file_system, get_chunk_path(target, batch_id));
-        file_system.create_directory(target)?;
-        self.preserve_file(&path, "replaced")?;
-        file_system.rename_file(&get_chunk_path(source, batch_id), &path)?;
-        file_system.sync_directory(target)?;
-        Ok(file_system.sync_directory(source)?)
-    }
-
-    /// Renames `path`, if it exists, to a unique name that ends in `suffix`.
-    pub(super) fn preserve_file(&self, path: &Path, suffix: &str) -> io::Result<()> {
-        let extension = format!("{:016x}.{suffix}", self.environment.generate_u64());
-        match self.environment.file_system.rename_file(path, &path.with_added_extension(extension))
-        {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+/// Renames `path`, if it exists, to a unique name that ends in `suffix`.
+pub(super) fn preserve_file(
+    environment: &Environment,
+    path: &Path,
+    suffix: &str,
+) -> io::Result<()> {
+    let extension = format!("{:016x}.{suffix}", environment.generate_u64());
+    match environment.file_system.rename_file(path, &path.with_added_extension(extension)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     }
 }

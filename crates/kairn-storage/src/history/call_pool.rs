@@ -2,6 +2,7 @@
 //!
 //! A timeout frees the caller, but not the thread. So no call starts while another is overdue, except for
 //! a probe. If that is answered, the archive has been mounted again, and the overdue calls are abandoned.
+//! So is a listing or a change in progress, which has no timeout.
 
 use std::{
     io,
@@ -21,6 +22,7 @@ const MAX_BLOCKED_CALLS: usize = 64;
 const PROBE_PAUSE_DIVISOR: u32 = 4;
 /// How long a call waits for one of the running calls to end.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+const REMOUNT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct CallPool {
     threading: Threading,
@@ -34,6 +36,24 @@ pub(super) struct CallPool {
 struct Calls {
     running: Vec<Instant>,
     abandoned: Vec<Instant>,
+    /// The number of probes that were answered.
+    remount_count: u64,
+}
+
+/// The mount on which a call of [`CallPool::run_until_remount`] began.
+#[derive(Clone)]
+pub(super) struct Mount {
+    pool: Arc<CallPool>,
+    remount_count: u64,
+}
+
+impl Mount {
+    /// Fails with `TimedOut` once the call is abandoned. It must precede each rename or removal, because
+    /// an abandoned call can resume at any time, and its paths then lead to the new mount.
+    pub(super) fn check_current(&self) -> io::Result<()> {
+        let is_current = self.pool.calls.lock().remount_count == self.remount_count;
+        if is_current { Ok(()) } else { Err(self.pool.build_timeout_error()) }
+    }
 }
 
 impl Calls {
@@ -53,7 +73,7 @@ struct RunningCall(Arc<CallPool>, Instant);
 
 impl Drop for RunningCall {
     fn drop(&mut self) {
-        let Calls { running, abandoned } = &mut *self.0.calls.lock();
+        let Calls { running, abandoned, .. } = &mut *self.0.calls.lock();
         let deadlines = if running.contains(&self.1) { running } else { abandoned };
         let index = deadlines.iter().position(|deadline| *deadline == self.1);
         deadlines.swap_remove(index.expect("a running call has a deadline"));
@@ -95,6 +115,28 @@ impl CallPool {
         self.run_with_limit(self.timeout, usize::MAX, call)
     }
 
+    /// Runs `call` without a timeout, because a listing or a copy can take long. Fails with `TimedOut`
+    /// if a probe is answered meanwhile. It is for the one thread that changes the archive.
+    pub(super) fn run_until_remount<T: Send + 'static>(
+        self: &Arc<Self>,
+        call: impl FnOnce(&Mount) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let remount_count = self.calls.lock().remount_count;
+        let mount = Mount { pool: Arc::clone(self), remount_count };
+        if matches!(self.threading, Threading::Inline) {
+            return call(&mount);
+        }
+        let ((sender, receiver), call_mount) = (mpsc::channel(), mount.clone());
+        let run_call = move || drop(sender.send(call(&call_mount)));
+        std::thread::Builder::new().name("archive-call".to_owned()).spawn(run_call)?;
+        loop {
+            match receiver.recv_timeout(REMOUNT_POLL_INTERVAL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => mount.check_current()?,
+                result => return result.expect("a call to the archive does not panic"),
+            }
+        }
+    }
+
     /// Runs `probe` if a call has long been overdue, and abandons the overdue calls if it returns in time.
     pub(super) fn run_probe_if_due(self: &Arc<Self>, probe: impl FnOnce() + Send + 'static) {
         let (mut calls, now) = (self.calls.lock(), Instant::now());
@@ -109,7 +151,8 @@ impl CallPool {
         };
         let running_call = RunningCall(Arc::clone(self), now + self.timeout);
         if self.run_on_thread(running_call, self.timeout, call).is_ok() {
-            let Calls { running, abandoned } = &mut *self.calls.lock();
+            let Calls { running, abandoned, remount_count } = &mut *self.calls.lock();
+            *remount_count += 1;
             abandoned.extend(running.extract_if(.., |deadline| *deadline <= now));
         }
     }
@@ -239,6 +282,33 @@ impl Drop for PooledFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn call_that_resumes_after_a_remount_finds_itself_abandoned() {
+        let pool = CallPool::new(Threading::Threads, Duration::from_millis(50));
+        let ((resume, resumed), (report, reports)) = (mpsc::channel::<()>(), mpsc::channel());
+        let blocked_call = move |mount: &Mount| {
+            report.send(mount.check_current().is_ok()).unwrap();
+            let _ = resumed.recv();
+            report.send(mount.check_current().is_ok()).unwrap();
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let worker = scope.spawn(|| pool.run_until_remount(blocked_call));
+            assert!(reports.recv().unwrap());
+            let (_old_mount, hang) = mpsc::channel::<()>();
+            pool.run(move || Ok(hang.recv())).unwrap_err();
+            assert!(!worker.is_finished());
+            while !worker.is_finished() {
+                pool.run_probe_if_due(|| {});
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            assert!(has_io_kind(&worker.join().unwrap().unwrap_err(), io::ErrorKind::TimedOut));
+        });
+        drop(resume);
+        assert!(!reports.recv().unwrap());
+        pool.run_until_remount(|mount| Ok(mount.check_current()?)).unwrap();
+    }
 
     #[test]
     fn probes_of_a_long_hang_use_a_bounded_number_of_threads() {

@@ -10,6 +10,7 @@ use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
+    archive::preserve_file,
     call_pool::has_io_kind,
     catalog::{Catalog, Contents, Location, Tier, to_range},
     chunk::Chunk,
@@ -149,7 +150,11 @@ impl Catalog {
         let (file_system, batch_id) = (&self.environment.file_system, chunk.get_batch_id());
         if let (Location::Unverified, Some(archive)) = (location, &self.archive) {
             self.check_archive_id(archive)?;
-            self.rename_chunk(batch_id, &archive.get_unverified_directory(), &archive.directory)?;
+            archive.rename_chunk(
+                batch_id,
+                archive.get_unverified_directory(),
+                archive.directory.clone(),
+            )?;
         }
         let _maintenance = self.maintenance.lock();
         if matches!(location, Location::Retained | Location::Quarantine(_)) {
@@ -171,7 +176,7 @@ impl Catalog {
         let (batch_id, path) = (chunk.get_batch_id(), chunk.file.path.display());
         match (location, &self.archive) {
             (Location::Archive, Some(archive)) => self.withdraw_chunk(archive, batch_id)?,
-            (Location::Local, _) => self.preserve_file(&chunk.file.path, "rejected")?,
+            (Location::Local, _) => preserve_file(&self.environment, &chunk.file.path, "rejected")?,
             _ => {}
         }
         tracing::warn!(%batch_id, %path, "the chunk is not of this history, and is not served");

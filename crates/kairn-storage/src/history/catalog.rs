@@ -19,6 +19,7 @@ use rangemap::RangeSet;
 
 use super::{
     HistoryOptions,
+    archive::preserve_file,
     archive_owner::Archive,
     call_pool::has_io_kind,
     check::list_directory,
@@ -37,7 +38,7 @@ const RETAINED_EXTENSION: &str = "retained";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
     Local,
-    /// Only one thread may pass this. It blocks for as long as the archive's mount does.
+    /// Only one thread may pass this. It blocks until a hung archive answers or is mounted again.
     Archive,
 }
 
@@ -232,7 +233,7 @@ impl Catalog {
         let _ = match [Location::Retained, Location::Local].map(load_chunk) {
             [Ok(retained), Ok(local)] if !retained.is_same_batch(&local) => {
                 tracing::warn!(%batch_id, "keeping the chunk of an abandoned batch as *.rejected");
-                self.preserve_file(&path, "rejected")
+                preserve_file(&self.environment, &path, "rejected")
             }
             [_, Err(_)] => Ok(()),
             _ => self.environment.file_system.remove_file(&path),

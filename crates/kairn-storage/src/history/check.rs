@@ -7,6 +7,7 @@ use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
+    archive::preserve_file,
     call_pool::has_io_kind,
     catalog::{Catalog, Location, Tier, to_range},
     chunk::{Chunk, list_batches},
@@ -73,7 +74,12 @@ impl Catalog {
         let path = file.path.clone();
         match Chunk::load(file, batch_id).and_then(|chunk| chunk.verify()) {
             Err(error) if error.is_corrupt() => {
-                self.preserve_file(&path, "corrupt")?;
+                match self.archive.as_ref().filter(|_| location == Location::Archive) {
+                    Some(archive) => archive.run_until_remount(move |archive, _| {
+                        Ok(preserve_file(&archive.environment, &path, "corrupt")?)
+                    })?,
+                    None => preserve_file(&self.environment, &path, "corrupt")?,
+                }
                 self.contents.lock().get_listing(location).remove(to_range(batch_id));
             }
             result => result?,

@@ -6,6 +6,7 @@ use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 
 use super::{
+    archive::preserve_file,
     catalog::{Catalog, Location},
     chunk::{Chunk, get_chunk_path},
 };
@@ -73,7 +74,7 @@ impl Catalog {
         for VerifiedImport { chunk, .. } in &imports {
             let existing = Chunk::open(&self.environment, &self.directory, chunk.get_batch_id());
             if let Some(existing) = existing.ok().filter(|it| !it.is_same_batch(chunk)) {
-                self.preserve_file(&existing.file.path, "rejected")?;
+                preserve_file(&self.environment, &existing.file.path, "rejected")?;
             }
         }
         let get_path = |chunk: &Chunk| get_chunk_path(&self.directory, chunk.get_batch_id());
