@@ -13,7 +13,7 @@ use crate::{
 struct LastRun {
     history_epoch: HistoryEpochId,
     node_epoch: NodeEpoch,
-    /// See [`Disk::compute_location_digest`].
+    /// See [`Disk::compute_boot_digest`].
     location: Digest,
     /// Answers do not wait for the disk, so only an orderly stop leaves all of them in the outbox.
     has_stored_answers: bool,
@@ -42,7 +42,7 @@ pub(crate) async fn check_last_run(context: &Context) -> Result<(), MemberError>
 pub(crate) async fn begin_run(context: &Context, node_epoch: NodeEpoch) -> Result<(), MemberError> {
     let history_epoch = context.history_epoch;
     let store = move |disk: &Disk| {
-        let location = disk.compute_location_digest();
+        let location = disk.compute_boot_digest();
         let run = LastRun {
             history_epoch,
             node_epoch,
@@ -66,12 +66,12 @@ pub(crate) async fn has_run_ended(
     Ok(run.is_some_and(|it| it.has_ended && (it.history_epoch, it.node_epoch) == expected))
 }
 
-/// Returns whether the directory was last active at another path or on another machine. That counts
-/// as true if release 0.5.0, which recorded no location, was the last to use it.
+/// Returns whether the directory was last active at another path, on another machine or in another boot. That
+/// counts as true if release 0.5.0, which recorded no location, was the last to use it.
 pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, MemberError> {
     let compare = |disk: &Disk| {
         let run = disk.read::<LastRun>(&get_run_file())?;
-        Ok(run.is_none_or(|run| run.location != disk.compute_location_digest()))
+        Ok(run.is_none_or(|run| run.location != disk.compute_boot_digest()))
     };
     context.disk.run(compare).await
 }

@@ -421,6 +421,28 @@ async fn standby_on_a_copy_from_release_0_5_0_does_not_take_over() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn standby_on_a_clone_of_the_machine_takes_over_only_if_the_original_has_stopped() {
+    for path in ["/proc/sys/kernel/random/boot_id", "/etc/hostname"].map(std::path::Path::new) {
+        let write_id = |disk: MemoryFileSystem, digit: u8| {
+            disk.create_directory(path.parent().unwrap()).unwrap();
+            disk.replace_file(path, &[digit; 36]).unwrap();
+            disk
+        };
+        let mut fixture = Fixture::start(10, create_parameters()).await;
+        let disk = write_id(MemoryFileSystem::new(9), b'1');
+        let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
+        promoted.promote().await.unwrap();
+        let [clone_disk, rebooted_disk] = [b'2', b'3'].map(|it| write_id(disk.clone_image(), it));
+        let clone = start_standby(&mut fixture, &clone_disk, UNLIMITED_FUNDING).await;
+        assert_eq!((promoted.role(), clone.role()), (NodeRole::Active, NodeRole::Standby));
+
+        tokio::join!(promoted.shut_down(), clone.shut_down());
+        let rebooted = start_standby(&mut fixture, &rebooted_disk, UNLIMITED_FUNDING).await;
+        assert_eq!(rebooted.role(), NodeRole::Active);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue K23")]
 async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over() {
     let mut fixture = Fixture::start(10, create_parameters()).await;
