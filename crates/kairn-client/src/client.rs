@@ -117,6 +117,11 @@ impl Client {
         Self { write_observer, ..self.clone() }
     }
 
+    /// See [`Self::with_timeout`].
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub fn network_id(&self) -> NetworkId {
         self.shared.servers.network_id
     }

@@ -10,6 +10,7 @@ use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Digest, Genesis, LogIndex, decode, encode};
 use kairn_storage::Chunk;
 use serde::de::DeserializeOwned;
+use tonic::Code;
 
 use super::{
     BackupOffer, BackupRequest, BackupSummary,
@@ -19,6 +20,11 @@ use super::{
 use crate::peer::proto::{Encoded, backup_client::BackupClient};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The replica could not begin a backup, as during an election. A later attempt may succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ReplicaUnavailable(String);
 
 struct ReplicaSource {
     channel: Channel,
@@ -35,7 +41,13 @@ impl ReplicaSource {
             client.read(Encoded { postcard: encode(&request).into() }).await
         });
         let response = call.await.context("no answer")?;
-        let bytes = response.map_err(|status| anyhow!("{}", status.message()))?.into_inner();
+        let response = response.map_err(|status| match (&request, status.code()) {
+            (BackupRequest::Begin, Code::Unavailable) => {
+                ReplicaUnavailable(status.message().to_owned()).into()
+            }
+            _ => anyhow!("{}", status.message()),
+        });
+        let bytes = response?.into_inner();
         self.received_bytes.update(|count| count + bytes.postcard.len() as u64);
         Ok(decode(&bytes.postcard)?)
     }

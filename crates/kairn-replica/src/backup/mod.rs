@@ -35,7 +35,7 @@ pub(crate) use self::{
     restored_replicas::read_restored_replicas,
 };
 pub use self::{
-    create::{create_backup, verify_backup},
+    create::{ReplicaUnavailable, create_backup, verify_backup},
     lost_majority::allow_lost_majority,
     restore::restore_backup,
 };

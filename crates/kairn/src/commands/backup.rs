@@ -1,6 +1,7 @@
 //! `kairn backup` and `kairn restore`.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,7 +13,10 @@ use kairn_platform::Environment;
 use kairn_protocol::{Answer, BatchId, Genesis, Problem, Query, ReplicaId};
 use kairn_replica::{
     ReplicaConfig,
-    backup::{BackupSummary, allow_lost_majority, create_backup, restore_backup, verify_backup},
+    backup::{
+        BackupSummary, ReplicaUnavailable, allow_lost_majority, create_backup, restore_backup,
+        verify_backup,
+    },
 };
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -27,6 +31,7 @@ use crate::{
 /// The signers follow a change of the replicas two batches later.
 const SIGNER_CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const FORMER_SIGNERS_WARNING: &str = "the change of replicas is incomplete, so a restore of this backup \
     needs the keys of a majority of the former replicas; repeat it once two more batches have settled";
 
@@ -113,21 +118,49 @@ async fn copy_from_any_replica(
     // The leader's network is the scarcest.
     replicas.sort_by_key(|replica| Some(replica.id) == leader);
     let connector = TlsConnector::new(client.network_id(), client.key());
-    let mut causes = Vec::new();
-    for replica in replicas {
-        let channel = connector.create_channel(&replica.address, replica.key);
-        match create_backup(environment, genesis, channel, &args.directory, track_progress(output))
+    let (mut causes, mut retry_start) = (BTreeMap::new(), None);
+    loop {
+        for replica in std::mem::take(&mut replicas) {
+            let channel = connector.create_channel(&replica.address, replica.key);
+            match create_backup(
+                environment,
+                genesis,
+                channel,
+                &args.directory,
+                track_progress(output),
+            )
             .await
-        {
-            Ok((summary, received_bytes)) => {
-                return Ok(CopyReport { summary, replica: replica.id, received_bytes, warning });
+            {
+                Ok((summary, received_bytes)) => {
+                    return Ok(CopyReport {
+                        summary,
+                        replica: replica.id,
+                        received_bytes,
+                        warning,
+                    });
+                }
+                Err(error) => {
+                    causes
+                        .insert(replica.id, format!("\n  from replica {}: {error:#}", replica.id));
+                    replicas.extend(error.is::<ReplicaUnavailable>().then_some(replica));
+                }
             }
-            Err(error) => causes.push(format!("\n  from replica {}: {error:#}", replica.id)),
         }
+        if replicas.is_empty()
+            || retry_start.is_some_and(|it: Instant| it.elapsed() >= client.timeout())
+        {
+            break;
+        }
+        retry_start.get_or_insert_with(|| {
+            output.print_notice("waiting for a replica that can begin the backup");
+            Instant::now()
+        });
+        sleep(RETRY_INTERVAL).await;
     }
+    let causes = String::from_iter(causes.into_values());
     match args.replica.filter(|_| causes.is_empty()) {
         Some(id) => bail!("the network has no replica {id}"),
-        None => bail!("the backup failed, and any earlier one is unchanged:{}", causes.concat()),
+        None => bail!("the backup failed, and any earlier one is unchanged:{causes}"),
     }
 }
 

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::select_ok;
-use kairn_client::{Client, Directory, DirectoryCache};
+use kairn_client::{Client, ClientError, Directory, DirectoryCache};
 use kairn_member::api::types::{U64, U128};
 use kairn_protocol::{
     Answer, HistoryEpoch, HistoryEpochId, LogIndex, Query, SupplyMovement, is_in_history,
 };
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::{
     output::{Output, format_optional, format_table},
@@ -18,6 +19,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct MovementsArgs {
@@ -110,15 +112,46 @@ pub fn list_movements(args: MovementsArgs, output: Output) -> anyhow::Result<()>
     })
 }
 
+/// `client` names one replica. While that is unavailable, the read is repeated for `retry_duration`.
 async fn read_page(
     client: &Client,
     after_index: LogIndex,
-    max_index: LogIndex,
+    retry_duration: Duration,
 ) -> anyhow::Result<MovementPage> {
-    match client.query(&Query::Movements { after_index, max_index }).await? {
-        Answer::Movements { through_index, movements } => Ok((through_index, movements)),
-        _ => bail!("the replica answered another query"),
+    let start = Instant::now();
+    loop {
+        match client.query(&Query::Movements { after_index, max_index: LogIndex::MAX }).await {
+            Ok(Answer::Movements { through_index, movements }) => {
+                return Ok((through_index, movements));
+            }
+            Ok(_) => bail!("the replica answered another query"),
+            Err(ClientError::Unavailable { .. }) if start.elapsed() < retry_duration => {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
+}
+
+/// Returns the pages of the first two replicas that answer, or twice that of the only replica.
+async fn read_two_pages(
+    client: &Client,
+    after_index: LogIndex,
+    retry_duration: Duration,
+) -> anyhow::Result<[MovementPage; 2]> {
+    let replicas = client.list_replicas();
+    let reads = replicas.iter().map(|replica| {
+        Box::pin(async move {
+            read_page(&client.with_replica(replica.id), after_index, retry_duration).await
+        })
+    });
+    let (first, other_reads) = select_ok(reads).await?;
+    if replicas.len() == 1 {
+        return Ok([first.clone(), first]);
+    }
+    let message = "only one replica answers";
+    ensure!(!other_reads.is_empty(), message);
+    Ok([first, select_ok(other_reads).await.context(message)?.0])
 }
 
 /// An issuer pays against a redemption, so two replicas must give the same page.
@@ -126,19 +159,19 @@ pub async fn read_confirmed_page(
     client: &Client,
     after_index: LogIndex,
 ) -> anyhow::Result<MovementPage> {
-    let replicas = client.list_replicas();
-    let reads = replicas.iter().map(|replica| {
-        Box::pin(async move {
-            read_page(&client.with_replica(replica.id), after_index, LogIndex::MAX).await
-        })
-    });
-    let ((first_index, mut first), other_reads) = select_ok(reads).await?;
-    if replicas.len() == 1 {
-        return Ok((first_index, first));
-    }
-    let message = "only one replica answers";
-    ensure!(!other_reads.is_empty(), message);
-    let ((second_index, mut second), _) = select_ok(other_reads).await.context(message)?;
+    // The known replicas go first, so that one replica's directory cannot exclude others that answer.
+    let pages = match client.list_replicas().len() {
+        1 => None,
+        _ => read_two_pages(client, after_index, Duration::ZERO).await.ok(),
+    };
+    let [(first_index, mut first), (second_index, mut second)] = match pages {
+        Some(pages) => pages,
+        None => {
+            // This updates the replica set, which the network file may be older or newer than.
+            client.get_directory(u32::MAX, u32::MAX).await?;
+            read_two_pages(client, after_index, client.timeout()).await?
+        }
+    };
     let through_index = first_index.min(second_index);
     for movements in [&mut first, &mut second] {
         movements.retain(|movement| movement.log_index <= through_index);
