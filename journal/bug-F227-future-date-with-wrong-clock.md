@@ -11,10 +11,15 @@ It showed in three runs of three. With all replicas running, the trade is reject
 **Cause.** `find_date_refusal` (`kairn-gateway/src/intake/date.rs`) refuses every date up to `MajorityTime::max_time_ms`. That is an upper bound, and while only a bare majority answers it is the highest of their clocks.
 `find_unreported_date` (`kairn-replica/src/leader/date.rs`) reports only the estimate, so the refusal never ends. The member node splits a refused group only for a quota, so later groups wait behind it.
 
-**Proposed fix.** Refuse only dates that the estimate `time_ms` allows, plus a small margin, since only those will be reported. Or let the node send the groups of other dates past one that gets `LedgerDateBehind`, which ends this whole family of bugs.
+**Attempts.** Two fixes were built, and run once each on real processes with libfaketime. Neither was kept.
 
-**Why it is open.** The two running replicas cannot tell whose clock is right. If they trusted the estimate, the opposite fault, a clock that is behind after a long outage, would finally reject today's trades.
-Letting other dates pass changes the order of the outbox, and was not built. The outbox's lanes do not suffice: there is one for each counterparty, so the row would still block that counterparty's trades.
-Lanes by date would change the order of one counterparty's rows, and their recovery after a restart. Trades only wait, and the wait ends with either fault.
+| attempt | this bug | what went wrong |
+|---|---|---|
+| The replica refuses only the dates that its estimate `time_ms`, plus an hour, allows. | The future trade was rejected, and 160 of 160 later ones were accepted. | In the opposite fault, 5 of 5 of today's valid trades were finally **rejected**; without the change they stay `queued`. That fault is an outage of three days, with one replica lost and another's clock still at the start of the outage. |
+| The client sends later groups past one that got `LedgerDateBehind`. | The future trade stayed `queued`, and the next 108 were accepted. | Trades then stayed `queued` again, until a restart of the node. By reading, the refused group still counts as the oldest in `has_room_for_group`, whose window is 128 sequences. |
+
+**Why it is open.** The two running replicas cannot tell whose clock is right, so any rule at the replica that rejects this trade also rejects a valid one in the opposite fault. That turns a delay into a wrong answer.
+The second attempt needs a further kind of refused group in the outbox, which its windows skip, and which a fence keeps out of the lanes: there is one lane for each counterparty, so the row would block that counterparty's trades.
+It would also change the order of one counterparty's rows after an ordinary long outage. That is riskier than the bug: trades only wait, and the wait ends with either fault.
 
 **Test.** `test_future_date_delays_no_other_trade` in `tests/known_issues` is expected to fail.
