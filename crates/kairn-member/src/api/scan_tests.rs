@@ -73,7 +73,7 @@ async fn each_scan_for_an_instruction_or_an_expired_row_waits_for_other_scans() 
     let selection = || vec![Ok(SelectedTrade::Queued(trade.to_subject()))];
     let ids = vec![(trade.trade_date, trade.trade_id)];
     let id_hold =
-        async { instruct_selected_ids(&node, hold, ids, None, &mut selection()).await.unwrap() };
+        async { instruct_selected_ids(&node, hold, &ids, None, &mut selection()).await.unwrap() };
     assert_eq!(count_waits(&node, id_hold).await, 1, "instruct_selected_ids");
 
     let withdrawal = async {
