@@ -1,6 +1,6 @@
 # F284: all replicas wait if a lost voter returns after only the other voter accepted the loss
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F232](bug-F232-intact-voter-blocks-promotion.md) found it. It is a regression of that fix. Nothing is lost.
 
@@ -11,8 +11,11 @@ They logged `the log of replica 2 is from a restore that other voters lack`, whi
 **Cause.** `Rejoin::handle_poll` (`kairn-coordinator/src/rejoin.rs`) lets replica 2 accept the loss by itself, and `rejoin_cluster` (`kairn-consensus/src/rejoin.rs`) stores the new epoch's vote before it waits for the learner.
 Once 1 is unlisted, `promoted_voters` is empty and `is_half_intact` holds for the voters {1, 2}, so that vote is taken for a rehearsal's ([F189](bug-F189-vote-of-a-rehearsal.md)).
 
-**Proposed fix.** Report the permission in a poll, and accept a loss for `UnpromotedLearners` only once every remaining replica has it. Until then, give that blocker only the advice to accept the loss if some report has a vote in a later epoch.
+**Fix.** A poll's reply says whether the replica has an unused permission. If a recovery needs a promotion, a replica stores the new epoch only once every remaining replica has one, and logs `waiting until replicas [ID] accept the loss too` until then.
+The promotion already waited for all of them, so no recovery that could finish is delayed. The check only withholds floors.
 
-**Not attempted yet.** The fix of F232 stays, because without it the only way out of that bug erased an intact disk.
+**Rejected.** Ignoring that vote once the lost voter is back: no report tells it from a rehearsal's.
 
-**Test.** `test_replicas_serve_once_the_lost_voter_returns` in `tests/known_issues` is expected to fail.
+**Limit.** Once every remaining replica has run with the permission, the recovery has begun. If all stop in the moment between the first vote and the promotion, finish it with the same `lost_replicas`, or move away the directory that the log names.
+
+**Tests.** `lost_voters_can_return_until_every_remaining_replica_has_the_permission`, and `test_replicas_serve_once_the_lost_voter_returns`.

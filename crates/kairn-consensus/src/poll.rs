@@ -42,6 +42,7 @@ pub(crate) fn build_report(node: &Node) -> Report {
         has_abandoned_log: node.log.has_abandoned_log()
             || time_ms >= node.config.bootstrap_deadline_ms,
         is_active_leader: status.role == Role::Leader && status.has_majority,
+        is_lost_majority_allowed: node.log.is_lost_majority_allowed && !status.is_rejoined,
     }
 }
 
@@ -59,6 +60,7 @@ pub(crate) fn answer_poll(
     Ok(PollReply {
         report: encode(&report).into(),
         learners: report.learners.iter().map(|id| id.0).collect(),
+        is_lost_majority_allowed: report.is_lost_majority_allowed,
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
@@ -84,7 +86,8 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let report =
         decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))?;
     let learners = reply.learners.into_iter().map(ReplicaId).collect();
-    Ok((Report { learners, ..report }, !reply.is_caller_unverified))
+    let is_lost_majority_allowed = reply.is_lost_majority_allowed;
+    Ok((Report { learners, is_lost_majority_allowed, ..report }, !reply.is_caller_unverified))
 }
 
 /// Polls `caller` at its address in the background, which shows the generation that runs there.

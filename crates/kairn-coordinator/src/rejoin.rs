@@ -88,6 +88,9 @@ pub struct Report {
     pub has_abandoned_log: bool,
     /// The replica leads, and a majority has acknowledged it recently.
     pub is_active_leader: bool,
+    /// The replica has the permission to lose a majority, and has not rejoined. It travels like `learners`.
+    #[serde(skip)]
+    pub is_lost_majority_allowed: bool,
 }
 
 impl Report {
@@ -184,6 +187,8 @@ pub enum Blocker {
          every remaining replica"
     )]
     UnpromotedLearners(Vec<u64>),
+    #[error("waiting until replicas {0:?} accept the loss too")]
+    MissingPermissions(Vec<u64>),
     #[error(
         "this replica's log continues with it as the only voter, but the log of replica {0} has more \
          voters; if that replica was removed, install the newest network.toml; otherwise move the \
@@ -364,7 +369,7 @@ impl Rejoin {
         {
             return Err(Blocker::RivalEpochs(voter_id));
         }
-        let learner_blocker = promoted_voters.map(|voters| {
+        let learner_blocker = promoted_voters.as_ref().map(|voters| {
             let learners = voters.iter().filter(|id| voter_sets.iter().any(|it| !it.contains(id)));
             Blocker::UnpromotedLearners(learners.map(|id| id.0).collect())
         });
@@ -379,6 +384,9 @@ impl Rejoin {
             // Higher terms keep a disk of the abandoned history from winning an election, and from
             // sharing a log id with a new entry.
             let epoch = allowed_epoch.ok_or(blocker)?.max(compute_epoch(vote.term) + 1);
+            if let Some(voters) = &promoted_voters {
+                self.check_permissions(voters, peer_reports)?;
+            }
             vote = Ballot::from_epoch(epoch);
             self.has_accepted_loss = true;
         }
@@ -389,6 +397,22 @@ impl Rejoin {
         let must_copy =
             !must_write_genesis && !has_leader && !self.reaches_log_floor(own_report.last_log_id);
         Ok(PollOutcome { must_write_genesis, copy_source: must_copy.then_some(best_id) })
+    }
+
+    /// Fails unless every other remaining replica of `voters` may accept the loss. A promotion needs all of
+    /// them, and until it is certain, a vote in a new epoch would only block the return of a lost voter.
+    fn check_permissions(
+        &self,
+        voters: &BTreeSet<ReplicaId>,
+        peer_reports: &BTreeMap<ReplicaId, Report>,
+    ) -> Result<(), Blocker> {
+        let lacks_permission = |id: &&ReplicaId| {
+            **id != self.config.replica_id
+                && peer_reports.get(id).is_none_or(|report| !report.is_lost_majority_allowed)
+        };
+        let remaining = voters.difference(&self.config.lost_replicas);
+        let ids: Vec<_> = remaining.filter(lacks_permission).map(|id| id.0).collect();
+        if ids.is_empty() { Ok(()) } else { Err(Blocker::MissingPermissions(ids)) }
     }
 
     /// Takes the id of the last durable entry. The vote floor must already be durable.

@@ -732,6 +732,26 @@ async fn promotion_of_a_learner_needs_the_permission_of_every_remaining_replica(
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_voters_can_return_until_every_remaining_replica_has_the_permission() {
+    for ids in [&[2, 3][..], &[3, 2], &[3, 4, 5], &[5, 4, 3]] {
+        let (mut cluster, _) = lose_half_of_voters(ids).await;
+        ids[1..].iter().for_each(|&id| cluster.allow_lost_majority(id));
+        cluster.start_all(ids.iter().copied()).await;
+        cluster.check_no_commit().await;
+        let blocker = cluster.get_status(ids[1]).rejoin_blocker.unwrap();
+        assert!(blocker.contains(&format!("[{}] accept the loss too", ids[0])), "{blocker}");
+        for &id in ids {
+            cluster.kill(id).await;
+            cluster.get_replica(id).config.lost_replicas.clear();
+        }
+        cluster.start_all(1..=*ids.iter().max().unwrap()).await;
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        assert_eq!(compute_epoch(cluster.get_status(1).term), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_promotes_no_learner_if_the_voters_suffice_or_no_majority_remains() {
     for (ids, has_majority) in [(&[1, 2][..], true), (&[3, 4], false)] {
         let (mut cluster, backup) = back_up_with_learners(3, 5).await;

@@ -544,6 +544,7 @@ impl Cluster {
             learners: learner.into_iter().filter(|_| self.restored_replicas.is_none()).collect(),
             has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
+            is_lost_majority_allowed: replica.is_lost_majority_allowed,
             is_active_leader: matches!(replica.role, Role::Leader(_))
                 && supporters.count() > self.replicas.len() / 2,
         }
