@@ -21,4 +21,5 @@ It also stalls F232's case. With `lost_replicas = [1, 3]`, an empty replica 2 th
 
 **Cost.** A restore of an older backup with a newer `network.toml` waits until the later replicas run, or are listed as lost. A replica that the file lacks is still not awaited, so step 2 asks for the newest file.
 
-**Test.** `test_recovery_continues_from_the_log_of_an_added_replica`. The rejoin model was not extended.
+**Test.** `test_recovery_continues_from_the_log_of_an_added_replica`. The rejoin model has the case as `recovery_keeps_the_entries_that_only_added_replicas_have`: empty or restored genesis replicas, with or without
+the permission, and polls that no added replica answers. It found [F290](bug-F290-later-poll-lowers-floor-after-loss.md). Without the wait, two leaders commit different entries after five steps.

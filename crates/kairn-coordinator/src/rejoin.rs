@@ -335,8 +335,10 @@ impl Rejoin {
         let mut required: BTreeSet<_> = voter_sets.iter().flatten().collect();
         let later: Vec<_> =
             self.config.added_replicas.iter().filter(|id| !required.contains(id)).collect();
-        // If a majority may be lost, any added replica may have the best log.
-        let may_accept_loss = self.allowed_epoch.is_some() && self.floors.is_none();
+        // If a majority may be lost, any added replica may have the best log. That holds for the polls after
+        // an accepted loss too, because they can lower the log floor.
+        let may_accept_loss =
+            self.has_accepted_loss || (self.allowed_epoch.is_some() && self.floors.is_none());
         let is_log_empty = log_floor == LogId::GENESIS;
         if later.len() >= required.len() || may_accept_loss || is_log_empty {
             required.extend(later);

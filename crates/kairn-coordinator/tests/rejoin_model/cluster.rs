@@ -2,7 +2,8 @@
 //!
 //! A call and its reply are one step, but a candidate's grants and a leader's matched indexes
 //! outlive the replier's disk, as replies in transit do. A poll reads one peer per step. Snapshots
-//! are not modelled, and the only membership change is that of [`Cluster::lose_half_of_voters`].
+//! are not modelled, and the only membership changes are those of [`Cluster::lose_half_of_voters`] and
+//! [`Cluster::lose_genesis_replicas`].
 //!
 //! One replica can have two processes. Each step involves the one in [`Cluster::replicas`], and
 //! [`Step::SwapProcesses`] exchanges it with the other.
@@ -32,6 +33,8 @@ pub enum Mutation {
     NoFence,
     /// A replica accepts a leader's floors whatever the epoch of its own vote.
     NoLeaderEpochCheck,
+    /// A poll waits only for the voters of the best log that it has read.
+    NoAddedReplicas,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +70,8 @@ pub enum Step {
         id: usize,
         peer: usize,
     },
+    /// Two polls that no added replica answers.
+    PollGenesisReplicas(usize),
     RequestFloors {
         id: usize,
         leader: usize,
@@ -126,6 +131,8 @@ pub struct Cluster {
     pub restart_count: u8,
     /// This many of the first replicas are in `lost_replicas`. If any is, the last one begins as a learner.
     pub lost_count: usize,
+    /// This many of the last replicas are not in the genesis. They vote from [`GROWN_LOG_LENGTH`] on.
+    added_count: usize,
     /// Set only if the last replica is not even a learner, and so only the ledger has it.
     restored_replicas: Option<RestoredReplicas>,
     mutation: Option<Mutation>,
@@ -136,6 +143,8 @@ pub struct Cluster {
 }
 
 const FIRST_BALLOT: Ballot = Ballot { term: 1, candidate: ReplicaId(1) };
+/// The length of a log that ends with the entry that adds the later replicas.
+const GROWN_LOG_LENGTH: usize = 3;
 const REHEARSAL_EPOCH: u64 = 2_000_000_000;
 
 fn to_replica_id(id: usize) -> ReplicaId {
@@ -201,6 +210,7 @@ impl Cluster {
             other_process: None,
             restart_count: 0,
             lost_count: 0,
+            added_count: 0,
             restored_replicas: None,
             mutation,
             committed: Log::new(),
@@ -256,6 +266,39 @@ impl Cluster {
             self.replicas[id].has_lost_disk = true;
             self.restart(id, Disk::Current);
         }
+    }
+
+    /// Commits the addition of a minority of the replicas. The genesis replicas then lose their disks, and keep
+    /// only `log_length` entries, as from a backup. Every replica restarts.
+    pub fn lose_genesis_replicas(&mut self, log_length: usize, is_lost_majority_allowed: bool) {
+        self.added_count = self.replicas.len() / 2;
+        self.committed = self.replicas[0].log.clone();
+        self.committed.resize(GROWN_LOG_LENGTH, FIRST_BALLOT);
+        for id in 0..self.replicas.len() {
+            let has_lost_disk = id < self.count_genesis_replicas();
+            let replica = &mut self.replicas[id];
+            replica.log =
+                self.committed[..if has_lost_disk { log_length } else { GROWN_LOG_LENGTH }].into();
+            replica.has_lost_disk = has_lost_disk;
+            replica.is_lost_majority_allowed = is_lost_majority_allowed;
+            let disk = if replica.log.is_empty() { Disk::Empty } else { Disk::Current };
+            self.restart(id, disk);
+        }
+    }
+
+    /// Restarts each replica that has neither floors nor the permission to lose a majority, with that permission.
+    pub fn allow_lost_majority(&mut self) {
+        for id in 0..self.replicas.len() {
+            let replica = &mut self.replicas[id];
+            if !replica.has_floors() && !replica.is_lost_majority_allowed {
+                replica.is_lost_majority_allowed = true;
+                self.restart(id, Disk::Current);
+            }
+        }
+    }
+
+    fn count_genesis_replicas(&self) -> usize {
+        self.replicas.len() - self.added_count
     }
 
     pub fn list_remaining_ids(&self) -> std::ops::Range<usize> {
@@ -333,6 +376,7 @@ impl Cluster {
                 self.list_remaining_ids().for_each(|id| self.restart(id, Disk::Current));
             }
             Step::Poll { id, peer } => self.poll(id, peer),
+            Step::PollGenesisReplicas(id) => self.poll_genesis_replicas(id),
             Step::RequestFloors { id, leader } => {
                 self.append_entry(leader);
                 let log_id = self.replicas[leader].get_last_log_id().unwrap();
@@ -492,12 +536,14 @@ impl Cluster {
     }
 
     fn restart(&mut self, id: usize, disk: Disk) {
+        let added_ids = (self.count_genesis_replicas()..self.replicas.len())
+            .filter(|_| self.mutation != Some(Mutation::NoAddedReplicas));
         let mut rejoin = Rejoin::new(RejoinConfig {
             replica_id: to_replica_id(id),
-            genesis_voters: (0..self.replicas.len()).map(to_replica_id).collect(),
+            genesis_voters: (0..self.count_genesis_replicas()).map(to_replica_id).collect(),
+            added_replicas: added_ids.map(to_replica_id).collect(),
             lost_replicas: self.list_lost_replicas(),
             restored_replicas: self.restored_replicas.clone(),
-            ..RejoinConfig::default()
         });
         let replica = &mut self.replicas[id];
         if replica.is_lost_majority_allowed {
@@ -534,7 +580,10 @@ impl Cluster {
         let supporters =
             self.replicas.iter().filter(|peer| peer.has_floors() && peer.vote <= replica.vote);
         let mut voters: BTreeSet<_> = (0..self.replicas.len()).map(to_replica_id).collect();
-        let has_membership = self.lost_count > 0 && !replica.log.is_empty();
+        let has_membership = self.lost_count + self.added_count > 0 && !replica.log.is_empty();
+        if replica.log.get(GROWN_LOG_LENGTH - 1) != Some(&FIRST_BALLOT) {
+            voters.retain(|id| id.to_index() <= self.count_genesis_replicas());
+        }
         let learner = (has_membership && self.has_learner(id)).then(|| voters.pop_last().unwrap());
         Report {
             incarnation: replica.incarnation.into(),
@@ -605,7 +654,22 @@ impl Cluster {
         if mutation == Some(Mutation::OnePoll) {
             recovery.restart_polling(&own_report, &reports);
         }
-        let result = recovery.rejoin.handle_poll(&own_report, &reports);
+        self.finish_poll(id, &reports);
+    }
+
+    fn poll_genesis_replicas(&mut self, id: usize) {
+        let (own_report, mut reports) = (self.build_report(id), self.build_peer_reports(id));
+        reports.retain(|peer, _| peer.to_index() <= self.count_genesis_replicas());
+        self.get_recovery(id).reports.clear();
+        self.get_recovery(id).restart_polling(&own_report, &reports);
+        self.finish_poll(id, &reports);
+    }
+
+    fn finish_poll(&mut self, id: usize, reports: &BTreeMap<ReplicaId, Report>) {
+        let (own_report, mutation, had_floors) =
+            (self.build_report(id), self.mutation, self.replicas[id].has_floors());
+        let recovery = self.get_recovery(id);
+        let result = recovery.rejoin.handle_poll(&own_report, reports);
         recovery.restart_polling(&own_report, &BTreeMap::new());
         let Ok(outcome) = result else { return };
         let copy_source = outcome.copy_source.filter(|_| mutation != Some(Mutation::NoLogCopy));

@@ -28,6 +28,8 @@ struct RejoinModel {
     has_lost_majority: bool,
     /// With `has_lost_majority`, the initial states are those of [`Cluster::lose_half_of_voters`] instead.
     has_learner: bool,
+    /// With `has_lost_majority`, the initial states are those of [`Cluster::lose_genesis_replicas`] instead.
+    has_added_replicas: bool,
     mutation: Option<Mutation>,
 }
 
@@ -40,6 +42,7 @@ const ONE_RESTART: RejoinModel = RejoinModel {
     disks: &[Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty],
     has_lost_majority: false,
     has_learner: false,
+    has_added_replicas: false,
     mutation: None,
 };
 const TWO_RESTARTS: RejoinModel =
@@ -61,6 +64,8 @@ const LEARNER: RejoinModel = RejoinModel {
     has_learner: true,
     ..LOST_MAJORITY
 };
+const ADDED_REPLICAS: RejoinModel =
+    RejoinModel { max_restart_count: 0, has_added_replicas: true, ..LOST_MAJORITY };
 
 impl Model for RejoinModel {
     type State = Cluster;
@@ -88,6 +93,14 @@ impl Model for RejoinModel {
             cluster.restore_before_learner();
             states.push(cluster);
             return states;
+        }
+        if self.has_added_replicas {
+            let create_state = |(log_length, is_lost_majority_allowed)| {
+                let mut cluster = cluster.clone();
+                cluster.lose_genesis_replicas(log_length, is_lost_majority_allowed);
+                cluster
+            };
+            return [(0, true), (0, false), (2, true), (2, false)].map(create_state).into();
         }
         if self.has_lost_majority {
             cluster.lose_majority();
@@ -131,6 +144,7 @@ impl Model for RejoinModel {
                 }
                 (_, Some(recovery)) => {
                     steps.extend(peers().map(|peer| Step::Poll { id, peer }));
+                    steps.extend(self.has_added_replicas.then_some(Step::PollGenesisReplicas(id)));
                     match recovery.requested_entry {
                         Some((_, true)) => steps.push(Step::ReceiveFloors(id)),
                         None if !replica.has_floors() => {
@@ -162,6 +176,9 @@ impl Model for RejoinModel {
             Property::always(PROMISES, |_, cluster: &Cluster| cluster.are_promises_kept()),
             Property::always(PROGRESS, |model: &Self, cluster: &Cluster| {
                 let mut cluster = cluster.clone();
+                if model.has_added_replicas && cluster.replicas.iter().all(|it| !it.has_floors()) {
+                    cluster.allow_lost_majority();
+                }
                 // A recovery from a lost majority needs no operator before it has had a leader.
                 if !model.has_lost_majority || (cluster.get_log_epoch() > 0 && !model.has_learner) {
                     cluster.remove_rival_disks();
@@ -355,6 +372,27 @@ fn learner_replaces_a_lost_voter_without_the_loss_of_a_remaining_entry() {
         RejoinModel { replica_count: 5, max_log_length: 5, max_restart_count: 3, ..LEARNER };
     let checker = model.checker().target_state_count(100_000);
     checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
+}
+
+#[test]
+fn recovery_keeps_the_entries_that_only_added_replicas_have() {
+    check_exhaustively(ADDED_REPLICAS);
+    for replica_count in [3, 5] {
+        let model = RejoinModel {
+            replica_count,
+            max_term: 2,
+            max_log_length: 5,
+            max_restart_count: 3,
+            ..ADDED_REPLICAS
+        };
+        let checker = model.checker().target_state_count(100_000);
+        checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
+    }
+}
+
+#[test]
+fn without_waiting_for_added_replicas_leaders_commit_different_entries() {
+    check_violation(ADDED_REPLICAS, Mutation::NoAddedReplicas, AGREEMENT);
 }
 
 #[test]
