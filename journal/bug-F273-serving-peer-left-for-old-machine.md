@@ -1,6 +1,6 @@
 # F273: a replica that begins to serve leaves its serving peer for a waiting old machine
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F246](bug-F246-running-peer-keeps-old-machine.md) found it. That fix is incomplete.
 
@@ -13,10 +13,12 @@ It repeated in 8 of 8 runs. The control, in which the old machine starts 2 s aft
 was rejoining, so the match takes `Search::Any`, and finds the old process at the ledger's address. `record_health` has never seen replica 3 as rejoined, so `rejoined_address` is `None`, and `Search::Rejoined` has no address to return to.
 While replica 1 serves, `list_other_endpoints` omits the file's address, so it does not return meanwhile either.
 
-**Proposed fix.** Before a search leaves an address, probe that address too, and stay if a process that has rejoined answers there (recording `rejoined_address`), unless `has_missed_move`. A peer that dies before any health poll has seen it rejoined leaves
-the same state, so also set `rejoined_address` to the address in use for each peer that answers at the moment when this replica begins to serve.
+**Fix.** Before a search changes to a rejoining process, it polls the address in use again if that answered the last poll, and stays if the peer has rejoined there. That is what a current report would have decided.
+The fix of [F283](bug-F283-old-machine-stops-paused-replica.md) also keeps a replica from an old machine that has its former disk, whatever the timing.
 
-**Why it is open.** It was found shortly before the release, and the proposed fix has not been tried. Earlier changes to the search for peers caused regressions, and no time remained to test another.
-It loses nothing, and needs a replica from before the restore that still runs, although step 1 of "A restore" stops every replica.
+**Rejected.** Setting `rejoined_address` for every peer that answers when this replica begins to serve: that process may be the old machine.
 
-**Test.** `test_old_machine_that_waits_during_the_restore_does_not_block_a_restart`, a race that showed in every run.
+**Limit.** If the old machine's disk is empty, and the restored process stops within 500 ms of its first rejoin, its peer may still keep the old machine until it restarts.
+
+**Tests.** `peer_that_has_rejoined_since_the_last_poll_is_not_left_for_its_old_machine` injects the outdated report. `test_old_machine_that_waits_during_the_restore_does_not_block_a_restart` has the original race,
+which did not show on a heavily loaded machine even without the fix.

@@ -12,8 +12,13 @@ It repeated in 4 of 4 runs. The control, without the old machine, passed its one
 **Cause.** The silent peer gets `Search::Any` (`locate_missing_peers` in `kairn-replica/src/peer/table.rs`), and replica 1 changes to the old machine. By the code, its next poll merges that process's generation (`Generations::merge`), which is higher because it started later.
 F246's fix returns to the new address, but the higher generation then supersedes the process there.
 
-**Proposed fix.** While the file's address is the `rejoined_address` and the history epoch is a later one, do not change to a rejoining process whose vote is of an earlier epoch. The health report has the term. That would also prevent [F273](bug-F273-serving-peer-left-for-old-machine.md) once the address is recorded.
+**Partial fix.** A search does not leave the address of the network file for a rejoining process that has a vote from before the own history epoch (`has_missed_epoch`). The runbook lets no replica return with such a disk, so that is an old machine.
+This fixes the reported case.
 
-**Not attempted yet.** Stopping the old machine avoids it.
+**Cost.** A replica that returns to the ledger's address with a disk from before the restore, while its peers use their file's, waits until its `data` is moved away.
 
-**Test.** `test_waiting_old_machine_does_not_stop_a_paused_replica` in `tests/known_issues` is expected to fail.
+**Why it is open.** With an empty `data` on the old machine, the restored replica still exits, as one run of the same steps showed. Its peers cannot tell that process from a replica that the operator has moved back to the ledger's address,
+for which the ledger records no change. Refusing it too would block that move until every peer restarts. Correcting the ledger's address, or stopping the old machine, avoids it.
+
+**Tests.** `test_waiting_old_machine_does_not_stop_a_paused_replica`. `test_empty_old_machine_does_not_stop_a_paused_replica` in `tests/known_issues` is expected to fail.
+The test of F246 waited for the change to the old machine, so it now runs with an empty disk there too, where that change still happens.

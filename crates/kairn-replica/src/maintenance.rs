@@ -134,6 +134,6 @@ pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaEr
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
         let is_blocking = |id| node.consensus.is_waiting_for_report(id, REPORT_TIMEOUT);
-        node.peers.locate_missing_peers(is_blocking).await;
+        node.peers.locate_missing_peers(node.consensus.get_vote_epoch(), is_blocking).await;
     }
 }

@@ -37,10 +37,17 @@ fn has_rejoined(health: &PeerHealth) -> bool {
     health.status.role != ReplicaRole::Rejoining
 }
 
+/// Returns whether the process waits on a disk that has a vote, but none in `epoch` or later.
+fn has_missed_epoch(health: &PeerHealth, epoch: HistoryEpochId) -> bool {
+    !has_rejoined(health) && health.status.term > 0 && health.get_epoch() < epoch
+}
+
 /// The processes for which a search leaves the address in use.
 #[derive(Clone, Copy)]
 enum Search {
-    Any,
+    /// Any, but the address of the network file is not left for one that has missed this history epoch. After a
+    /// restore on other machines, that is the old machine, and its generation would stop the restored process.
+    AnyInEpoch(HistoryEpochId),
     /// One that has rejoined, or a rejoining one at [`Entry::rejoined_address`].
     Rejoined,
     /// One that has rejoined, or a rejoining one at the address of the network file.
@@ -249,7 +256,12 @@ impl PeerTable {
     /// for the current directory's address.
     /// If it `is_blocking` Rejoin, it may be on an old machine that cannot reach this one, so the network
     /// file's address is tried too.
-    pub async fn locate_missing_peers(&self, is_blocking: impl Fn(ReplicaId) -> bool) {
+    /// `epoch` is that of the own vote.
+    pub async fn locate_missing_peers(
+        &self,
+        epoch: HistoryEpochId,
+        is_blocking: impl Fn(ReplicaId) -> bool,
+    ) {
         let (reports, is_current) = (self.list_health(), self.state.read().is_directory_current);
         let searches = self.list_peers().into_iter().filter_map(|id| {
             match reports.iter().find(|report| report.status.replica == id) {
@@ -258,7 +270,7 @@ impl PeerTable {
                     Some(self.locate_replica(id, Search::RejoinedOrConfigured))
                 }
                 Some(_) if !is_current => Some(self.locate_replica(id, Search::Rejoined)),
-                _ => Some(self.locate_replica(id, Search::Any)),
+                _ => Some(self.locate_replica(id, Search::AnyInEpoch(epoch))),
             }
         });
         future::join_all(searches).await;
@@ -279,23 +291,27 @@ impl PeerTable {
     /// Changes to another address of replica `id` if the replica answers there, with a process that
     /// `search` accepts. TLS pins its key.
     async fn locate_replica(&self, id: ReplicaId, search: Search) {
+        let is_configured =
+            |address: &str| self.configured.iter().any(|it| it.id == id && it.address == address);
         let probe = async |PeerEndpoint { address, key }| {
             let channel = self.connector.create_channel(&address, key);
             let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;
-            let is_configured =
-                self.configured.iter().any(|it| it.id == id && it.address == address);
             let has_rejoined_there = (self.state.read().replicas.get(&id))
                 .is_some_and(|entry| entry.rejoined_address.as_ref() == Some(&address));
             let is_accepted = match search {
-                Search::Any => true,
+                Search::AnyInEpoch(epoch) => {
+                    !has_missed_epoch(&health, epoch)
+                        || !self.get_endpoint(id).is_some_and(|it| is_configured(&it.address))
+                }
                 Search::Rejoined => has_rejoined(&health) || has_rejoined_there,
-                Search::RejoinedOrConfigured => has_rejoined(&health) || is_configured,
+                Search::RejoinedOrConfigured => has_rejoined(&health) || is_configured(&address),
             };
             (health.status.replica == id && is_accepted).then_some((address, has_rejoined(&health)))
         };
         let probes: FuturesUnordered<_> =
             self.list_other_endpoints(id).into_iter().map(probe).collect();
         if let Some((address, is_rejoined)) = probes.filter_map(future::ready).next().await
+            && (is_rejoined || !self.has_rejoined_since_poll(id).await)
             && self.list_other_endpoints(id).iter().any(|endpoint| endpoint.address == address)
         {
             tracing::info!(replica = %id, address, "the replica answers at another address");
@@ -307,6 +323,16 @@ impl PeerTable {
                 entry.address = address;
             });
         }
+    }
+
+    /// Returns whether replica `id` answered the last poll, and now answers at its proper address as one that has
+    /// rejoined. Just after this replica has begun to serve, the last poll still shows its peers as rejoining.
+    async fn has_rejoined_since_poll(&self, id: ReplicaId) -> bool {
+        if self.list_health().iter().all(|report| report.status.replica != id) {
+            return false;
+        }
+        let poll = tokio::time::timeout(SEARCH_TIMEOUT, self.call(id, &PeerRequest::Health));
+        matches!(poll.await, Ok(Ok(health)) if has_rejoined(&health)) && !self.has_missed_move(id)
     }
 
     pub fn list_health(&self) -> Vec<PeerHealth> {
@@ -417,5 +443,35 @@ mod tests {
         assert_eq!(table.get_endpoint(old_id), None);
         table.set_directory_current(true);
         assert_eq!(table.authorize_caller(&replica.key), Some(old_id));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn peer_that_has_rejoined_since_the_last_poll_is_not_left_for_its_old_machine() {
+        let (id, epoch, old_address) = (ReplicaId(3), HistoryEpochId(0), "replica-3:7500");
+        let [mut cluster, mut old_machines] =
+            [1, 2].map(|seed| MemoryCluster::new(seed, 3, Parameters::default()));
+        (old_machines.network, old_machines.config) =
+            (cluster.network.clone(), cluster.config.clone());
+        old_machines.get_machine(id).config.listen_address = old_address.to_owned();
+        cluster.start_all();
+        old_machines.start_replica(id);
+        let connector = cluster.create_connector("replica-1", &derive_key("replica-1"));
+        let table = PeerTable::new(ReplicaId(1), &cluster.config, &[], connector);
+        table.state.write().replicas.get_mut(&id).unwrap().registered_address = old_address.into();
+        table.set_directory_current(true);
+        let mut report = loop {
+            match table.call(id, &PeerRequest::Health).await {
+                Ok(report) if has_rejoined(&report) => break report,
+                _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        };
+        report.status.role = ReplicaRole::Rejoining;
+        table.record_health(vec![report], epoch);
+
+        table.locate_missing_peers(epoch, |_| false).await;
+        assert_eq!(table.get_endpoint(id).unwrap().address, cluster.config.replicas[2].address);
+        cluster.kill_replica(id);
+        table.locate_missing_peers(epoch, |_| false).await;
+        assert_eq!(table.get_endpoint(id).unwrap().address, old_address);
     }
 }
