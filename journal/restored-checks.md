@@ -75,7 +75,7 @@ Only the second failure left a message. Six or eight copies of each test then ra
 | `a_backup_of_abandoned_trades_is_not_replaced...` | **Not reproduced**, in 36 runs on four shared cores. It started the members before the restored replicas served, against the runbook, so [a second epoch](bug-F138-one-recovery-begins-two-epochs.md) could stop them. | Every test that restores a cluster now waits. |
 | Four tests of `kairn-member` | Two test processes chose the same free ports for their members. With six at once, 11 of 18 tests failed so. | A bound UDP port reserves each, as in the harness. None of 18 failed. |
 | `statements_of_two_dates...` | Its first trade had to settle within 4 s of the start, before midnight. That failed in 16 of 16 runs on one core, beside a busy disk. | The clock moves to a second before midnight once the trade has settled. None of 16 failed. |
-| `trades_beyond_the_quota...` | The start on an outbox of 4.9 million rows took over 60 s, in 3 of 3 runs on one busy core. No promise bounds that time. | That wait first got 600 s, which a start ten times slower passes. It has 60 s again, without the time that its threads waited for a core (`schedstat`). A start of 113 s on a shared core, 98 s of them such waits, passed. |
+| `trades_beyond_the_quota...` | The start on an outbox of 4.9 million rows took over 60 s, in 3 of 3 runs on one busy core. No promise bounds that time. | That wait first got 600 s, which a start ten times slower passes. It has 60 s again, without the time that its threads waited for a core (`schedstat`). A start of 113 s on a shared core, 98 s of them such waits, passed, and one that SIGSTOP delayed by 75 s failed. |
 | `token_keeps_its_position...`, `batch_is_in_the_statement...` | Apart from the ports, they failed only in one run on one core, in which other processes' syncs took about 10 s. | None. They passed in 16 of 16 such runs without that stall. A timeout now names its wait. |
 | `a_repeat_completes_an_interrupted_backup...` | It required an empty standard error, but a backup reports its progress after 2 s. | Only lines of progress may appear. |
 | `removal_is_refused_if_the_signers...` | An earlier guard refused the command, because too few replicas served at that moment. | It repeats the command while that guard refuses. Success, or any other message, fails. |
@@ -85,11 +85,10 @@ On one core at the lowest priority, replicas lose their majority for over 10 s, 
 ## Rules 4 against release 0.5.0
 
 Two clusters ran under rules 4, one with a majority of each release, and with member nodes of both. The log had a backlog, holds, cancellations, conflicts, an agreement's limit, a suspension,
-an absent member, a reached quota, a full batch in a pause, and a restore. Before the restore, each replica restarted with the other release. After each step all three replicas had built a snapshot
-with one digest, 48 in all, and none disagreed with a certified result. Both releases' audits of each replica's history were equal.
+an absent member, a reached quota, a full batch in a pause, a restore, and clocks that moved past the retention window and back. Before the restore, each replica restarted with the other release. After each step all three replicas had built a snapshot
+with one digest, 59 in all, and none disagreed with a certified result. Both releases' audits of each replica's history were equal.
 
 The comparison failed for each of three planted differences: the backlog's rules 5, a repeat that needs no room under a quota, and one more section in the snapshot.
-It did not cross midnight, so it says nothing about the expiry of dates.
 
 ## Planted defects
 
