@@ -9,5 +9,6 @@ A model testing the core suspected it, and another reproduced it on the in-memor
 **Cause.** `Request::InstructEach` (`kairn-ledger/src/settlement/commands.rs`) sends a notice for each item that applies, also if it changes nothing.
 
 **Why it is open.** Skipping copies changes a ledger result, and does not end the flood: a member with 16,384 pending trades gets the same rate by holding and releasing them in turn. That needs a quota on notices for each pair, which must never refuse a needed hold.
+Skipping copies would also weaken a promise: the counterparty is told of each instruction, and an `Instruct` has the same events as separate commands (`docs/commands.md`). So it was not built.
 
 **Test.** `instruction_that_repeats_a_trade_number_notifies_the_counterparty_once` (kairn-member) is expected to fail.

@@ -10,9 +10,12 @@ It showed in each run. If the replacement starts on an empty directory, the firs
 
 **Cause.** Both directories have the same node id, so `decide_start_role` (`kairn-member/src/role.rs`) returns `Active`. `RoleManager::start` then activates the node without `check_inherited_rows`, which only a promotion calls.
 
-**Proposed fix.** At a start, if the ledger's epoch is later than the last one that this directory claimed (`last_run.rs` has it), run `check_inherited_rows`. If that finds a row, start as superseded, so that `kairn promote --hold-released` decides.
+**Tried and undone.** A node with queued trades, whose directory last claimed an earlier epoch than the ledger's, started as a standby. It ran `check_inherited_rows` once its books ran, and then claimed the next epoch or became superseded.
+On real processes the first node then came back superseded, so its row held nothing. But the member had no active node, and an unrelated trade rolled for its cash until the end of the run, five batches later. Without the change, that trade settled.
+The same happened when only the counterparty had held and released the trade. By the code, the step through the standby role also discards a funding stop that the network has not recorded.
 
-**Why it is open.** The proposal was checked against the code, and not built. The books start only after `RoleManager::start`, so the check would need the node to start inactive and promote itself. The restore of an old disk also finds a later epoch,
-and the check also counts a release from before the row, or an instruction of the counterparty. An ordinary restore could thus leave the member without an active node, which misses its funding calls. The member can release the trade again.
+**Why it is open.** The node cannot order the row and the release, and neither can the ledger or an order token. The first node may have been cut off, and have queued the row after the release. Its outbox and the ledger are then the same, and the row must hold the trade.
+An order by node epochs was built once, and let that disputed trade settle ([F181](bug-F181-earlier-release-strips-later-conflict.md)). The fix of [F250](bug-F250-release-during-failback.md) needs a release that follows the node's check.
+So only a refusal is right in both cases, and it stops all of the member's funding to avoid one reported hold. The member can release the trade again.
 
 **Test.** `test_returning_node_undoes_no_release_of_its_replacement` in `tests/known_issues` is expected to fail.

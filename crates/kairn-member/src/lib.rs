@@ -41,6 +41,7 @@ mod observer;
 mod outbox;
 mod process;
 mod rebuild;
+mod recent_submissions;
 mod released_conflicts;
 mod remote_checkpoint;
 mod request_order;

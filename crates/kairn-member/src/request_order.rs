@@ -21,7 +21,10 @@ use kairn_protocol::{
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::MemberError;
+use crate::{
+    MemberError,
+    recent_submissions::{RecentSubmissions, RecordedSubmission},
+};
 
 /// A [`ChangeTable`] above this size evicts its older half. The other half must hold the changes of
 /// the largest instruction, because all its requests have one token.
@@ -241,6 +244,7 @@ pub(crate) struct RequestOrder {
     releases: Mutex<ChangeTable<TradeSubject>>,
     /// When the last submission with each counterparty began.
     submissions: Mutex<FxHashMap<MemberId, Position>>,
+    recent_submissions: Mutex<RecentSubmissions>,
 }
 
 impl RequestOrder {
@@ -394,12 +398,33 @@ impl RequestOrder {
         self.releases.lock().has_later_change(&trade, 0, Position(0))
     }
 
-    pub fn record_submission(&self, counterparties: FxHashSet<MemberId>, position: Position) {
+    pub fn record_submission(
+        &self,
+        counterparties: FxHashSet<MemberId>,
+        trades: Vec<TradeSubject>,
+        position: Position,
+    ) {
+        let mut recent = self.recent_submissions.lock();
+        recent.push(RecordedSubmission { start: position, end: self.take_position(), trades });
+        drop(recent);
         let mut submissions = self.submissions.lock();
         for counterparty in counterparties {
             let latest = submissions.entry(counterparty).or_default();
             *latest = position.max(*latest);
         }
+    }
+
+    /// Returns the trades that the request of `start` must not cancel, because a submission of them has
+    /// begun since its token. The caller must have selected its trades by now.
+    pub fn collect_later_trades(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+    ) -> Result<FxHashSet<TradeSubject>, MemberError> {
+        let position = self.get_token_position(start, epoch)?;
+        Ok(position
+            .map(|it| self.recent_submissions.lock().collect_later_trades(it))
+            .unwrap_or_default())
     }
 
     /// Fails if a submission with `counterparty` has begun since the token of `start`.

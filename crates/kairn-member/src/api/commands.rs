@@ -394,7 +394,13 @@ async fn resolve_instruction(
     let (trade, subject) = (found.number, TradeSubject::new(found.trade_date, &trade_id));
     let command = match instruction {
         Instruction::Hold => Command::Hold { trade },
-        Instruction::Cancel => Command::Cancel { trade },
+        Instruction::Cancel => {
+            let order = &node.context().order;
+            if order.collect_later_trades(&start, node.node_epoch())?.contains(&subject) {
+                return Err(MemberError::RequestSuperseded.into());
+            }
+            Command::Cancel { trade }
+        }
         Instruction::Release => {
             if !wait_for_queued_conflicts(node, &[(trade, subject)], start).await?.is_empty() {
                 return Err(ApiError::unavailable(CONFLICT_QUEUED));

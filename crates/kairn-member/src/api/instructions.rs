@@ -9,7 +9,7 @@ use super::{
     ApiState,
     error::{ApiError, ApiResult, JsonBody},
     freshness::wait_for_own_commands,
-    instruction_commands::{SKIPPED, Target, TradeResult, send_commands},
+    instruction_commands::{SKIPPED, Target, TradeResult, create_unanswered_error, send_commands},
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     queued_trades::{SelectedTrade, Selection},
     recovery::is_recovering,
@@ -23,6 +23,7 @@ use crate::{
 
 pub(super) const MAX_LISTED_TRADES: usize = 100_000;
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
+const SUBMITTED_LATER: &str = "a submission of the trade began after this cancellation";
 
 /// Holds, releases or cancels up to 100,000 listed trades, or all pending trades with one
 /// counterparty. It needs rules 4.
@@ -155,6 +156,13 @@ pub(super) async fn send_instructions(
         let blocked = wait_for_queued_conflicts(node, &trades, start).await?;
         let is_blocked = |target: &&mut Target<_>| target.is_ok_and(|it| blocked.contains(&it.1));
         targets.iter_mut().filter(is_blocked).for_each(|target| *target = Err(CONFLICT_QUEUED));
+    }
+    if instruction == Instruction::Cancel {
+        let later_trades = node.context().order.collect_later_trades(&start, node.node_epoch());
+        let later_trades = later_trades.map_err(create_unanswered_error)?;
+        let is_later =
+            |target: &&mut Target<_>| target.is_ok_and(|it| later_trades.contains(&it.1));
+        targets.iter_mut().filter(is_later).for_each(|target| *target = Err(SUBMITTED_LATER));
     }
     let build_command = move |trades| Command::Instruct { instruction, trades };
     send_commands(node, (instruction, start), &targets, None, build_command).await

@@ -50,9 +50,11 @@ impl QueuedTrades {
         }
         let (order, rows) = (context.order.clone(), context.outbox.iter_trades());
         let position = order.get_position(&start, node.node_epoch())?;
-        // A delayed request must not withdraw a trade that was submitted again since an earlier withdrawal.
+        let later_trades = order.collect_later_trades(&start, node.node_epoch())?;
+        // A delayed request must not withdraw a trade that was submitted since, or again after a withdrawal.
         let rows = rows.filter(move |(trade, _)| {
             is_selected(trade)
+                && !later_trades.contains(&trade.to_subject())
                 && order.check_submission([trade.to_subject()].into_iter(), position).is_ok()
         });
         let rows = context.disk.environment.run_blocking(move || rows.collect()).await;

@@ -186,6 +186,7 @@ impl Outbox {
             })
         });
         let counterparties = trades.iter().map(|trade| trade.terms.counterparty).collect();
+        let subjects = ids.iter().map(|id| id.subject).collect();
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
             state.check_active()?;
@@ -193,7 +194,11 @@ impl Outbox {
             if let Some(position) = token_position {
                 state.order.check_submission(ids.iter().map(|id| id.subject), position)?;
             }
-            state.order.record_submission(counterparties, token_position.unwrap_or(start.arrival));
+            state.order.record_submission(
+                counterparties,
+                subjects,
+                token_position.unwrap_or(start.arrival),
+            );
             if state.is_role_outdated() {
                 state.answers.track_trades(trades);
             }
