@@ -138,6 +138,10 @@ fn classify_name(name: &str) -> ColumnKind {
         | "validfrom" | "listingdate" => ColumnKind::EffectiveDate,
         "enddate" | "validto" | "validuntil" | "expiry" | "expires" | "expirydate"
         | "expirationdate" | "repurchasedate" => ColumnKind::EndDate,
+        "calldate" | "firstcalldate" | "nextcalldate" | "putdate" | "exdate" | "recorddate"
+        | "interestdate" | "nextinterestdate" | "resetdate" | "nextresetdate" => {
+            ColumnKind::UnrelatedDate
+        }
         "date" | "tradedate" | "td" | "tradedt" | "traddt" | "trddate" | "tradeday"
         | "tradingdate" | "dealdate" | "executiondate" | "transactiondate" => ColumnKind::TradeDate,
         "side" | "ourside" | "tradeside" | "direction" | "buysell" | "buyorsell" | "bs"

@@ -66,7 +66,8 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
 
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
     let text = format!(
-        "Trades in EUR\n{TRADES_HEADER},{names},fee_currency,maturity\n{trade},{values},USD,2140-01-02"
+        "Trades in EUR\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date\n\
+         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02"
     );
     workspace.write_file("trades.csv", &text);
     let report = workspace.get_json(&format!("{SUBMIT} --ignore-column FeeCurrency"));

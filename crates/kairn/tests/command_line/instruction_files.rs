@@ -37,6 +37,21 @@ fn assert_no_trade_is_instructed(workspace: &Workspace) {
 }
 
 #[test]
+fn the_failure_of_a_padded_or_rewritten_id_names_its_spelling() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1"]);
+    for (trade_id, cause) in [("T1 ", "ends with a space"), ("2.02701E+13", "scientific notation")]
+    {
+        let command = prepare_command(&workspace, "cancel", &format!("trade_id\n{trade_id}\n"));
+        let output = workspace.run_command(&command);
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{report}");
+        assert!(report.contains(cause), "{report}");
+    }
+    assert_no_trade_is_instructed(&workspace);
+}
+
+#[test]
 fn a_column_that_contradicts_the_pending_trade_refuses_the_file() {
     let workspace = Workspace::start_trading_network("");
     workspace.submit_purchases(&["T1"]);

@@ -7,7 +7,7 @@ use kairn_member::api::{
     ApiClient,
     types::{CommandRequest, InstructionKind, InstructionReport, InstructionRequest},
 };
-use kairn_protocol::TradeDate;
+use kairn_protocol::{TradeDate, parse_trade_id};
 
 use super::{instruction_file::read_instruction_file, instructions::IdempotencyArgs};
 use crate::{
@@ -62,6 +62,12 @@ pub async fn instruct_trades(
     let mut report = client.instruct_trades(request).await?;
     report.failed_count += unsent.len() as u64;
     report.failures.extend(unsent);
+    // A misspelled id is sent, because a trade from release 0.4.0 can have it.
+    for failure in &mut report.failures {
+        if let Err(error) = parse_trade_id(&failure.trade.trade_id) {
+            failure.reason = format!("{}; {error}", failure.reason);
+        }
+    }
     output.print(&report, || format_report(&report, instruction))?;
     ensure!(
         report.failed_count == 0,
