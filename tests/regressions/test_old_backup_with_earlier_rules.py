@@ -1,0 +1,54 @@
+"""The loss runbook after the restore of a backup that is a week old. It needs Debian's `faketime`."""
+
+import json
+from datetime import timedelta
+
+import pytest
+from local_network import check_equal
+from running_network import LIBFAKETIME, run_earlier_network
+
+BACKUP_AGE = timedelta(days=7)
+
+
+def follow_procedure_for_earlier_rules(network):
+    members = (network.buyer, network.seller)
+    for bic in members:
+        network.run_command("operator", "suspend", bic)
+    network.run_command("operator", "parameters", "--retention-days", 5 + BACKUP_AGE.days)
+    network.run_command("operator", "activate-rules", "5")
+    network.run_command("operator", "resume")
+
+    def check_rules():
+        status = json.loads(network.run_process("status", "--json").stdout)
+        check_equal("rules_version", status["rules_version"], 5)
+
+    network.wait_for_check(check_rules)
+    network.wait_for_batches(BACKUP_AGE.days)
+    network.run_command("backup", "second-backup")
+    network.restore_replicas("second-backup")
+    for bic in members:
+        network.run_command("operator", "reinstate", bic, "--force")
+
+
+@pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
+@pytest.mark.parametrize("rules_version", [4, 5])
+def test_lost_trade_is_accepted_again(tmp_path, monkeypatch, rules_version):
+    with run_earlier_network(tmp_path, rules_version) as network:
+        # With the default of one hour, the clock needs 168 batches instead of 7.
+        network.run_command("operator", "parameters", "--max-clock-step-ms=86400000")
+        network.run_command("backup", "backup")
+        trade = network.create_trade("T1")
+        with network.connect_buyer() as buyer:
+            buyer.submit_trade(trade)
+            buyer.wait_for_settlement(trade.trade_id, trade.trade_date)
+
+        monkeypatch.setenv("LD_PRELOAD", str(LIBFAKETIME))
+        monkeypatch.setenv("DONT_FAKE_MONOTONIC", "1")
+        monkeypatch.setenv("FAKETIME", f"+{BACKUP_AGE.days}d")
+        network.restore_replicas("backup")
+        if rules_version < 5:
+            follow_procedure_for_earlier_rules(network)
+        network.rebuild_trusting_members()
+        with network.connect_buyer() as buyer:
+            (result,) = buyer.submit_trades([trade])
+        assert result.status == "accepted", f"step 6 gives {result}"
