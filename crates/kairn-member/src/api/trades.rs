@@ -107,12 +107,21 @@ pub(super) async fn list_retained_dates(
 ) -> Result<BTreeSet<TradeDate>, ApiError> {
     let day_count = state.get_retention_days(node).await?;
     let local_date = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
-    let ledger_date = node.read_books(|books| books.checkpoint().date).await;
+    let read_date =
+        |books: &Books| (books.settled_batch() != BatchId(0)).then_some(books.checkpoint().date);
+    let settled_date = node.read_books(read_date).await;
     let get_window = |TradeDate(day)| day.saturating_sub(day_count)..=day.saturating_add(1);
-    let TradeDate(floor) = match node.client().get_network().await {
+    let (ledger_date, TradeDate(floor)) = match node.client().get_network().await {
         // Release 0.4.0 lacks the query.
-        Err(ClientError::InvalidRequest(_)) => ledger_date,
-        network => network?.retention_floor,
+        Err(ClientError::InvalidRequest(_)) => {
+            let date = settled_date.unwrap_or(TradeDate::from_time_ms(state.genesis.time_ms));
+            (date, date)
+        }
+        network => {
+            // Before the member's first statement, only the floor shows the ledger's date.
+            let floor = network?.retention_floor;
+            (settled_date.unwrap_or(TradeDate(floor.0.saturating_add(day_count))), floor)
+        }
     };
     let window_start = *get_window(ledger_date).start();
     let earlier_days = floor.max(window_start.saturating_sub(MAX_CLOCK_LAG_DAYS))..window_start;

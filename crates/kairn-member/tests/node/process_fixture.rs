@@ -152,7 +152,10 @@ impl ProcessFixture {
 
     /// The first batch closes after an hour. Before rules 4, postponing a close that is due can be too late.
     pub async fn start_today_without_close(rules_version: u32) -> Self {
-        let start_time_ms = get_noon_ms();
+        Self::start_without_close(get_noon_ms(), rules_version).await
+    }
+
+    pub async fn start_without_close(start_time_ms: u64, rules_version: u32) -> Self {
         Self::start_with_schedule(start_time_ms, rules_version, start_time_ms + 3_600_000).await
     }
 
@@ -229,7 +232,7 @@ impl Drop for ProcessFixture {
     }
 }
 
-fn get_noon_ms() -> u64 {
+pub fn get_noon_ms() -> u64 {
     let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
     today.to_time_ms() + kairn_protocol::DAY_MS / 2
 }
