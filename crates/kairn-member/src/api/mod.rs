@@ -28,6 +28,7 @@ mod responses;
 #[cfg(test)]
 mod scan_tests;
 mod server;
+mod shared_scan;
 mod shortfalls;
 mod standby;
 mod state;

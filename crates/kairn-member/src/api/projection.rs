@@ -81,7 +81,7 @@ struct FrozenCall {
 }
 
 #[derive(Default)]
-struct Exposures {
+pub(super) struct Exposures {
     batch_id: BatchId,
     trade_count: u64,
     withheld_count: u64,
@@ -269,7 +269,13 @@ impl Exposures {
 }
 
 /// Also returns the scheduled close.
-async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Option<u64>) {
+async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Arc<Exposures>, Option<u64>) {
+    // A key rotation replaces the node, and the books of the previous one no longer advance.
+    let node_address = Arc::as_ptr(node.context()).addr();
+    state.exposure_scans.run_scan(node_address, scan_exposures(state, node)).await
+}
+
+async fn scan_exposures(state: &ApiState, node: &MemberNode) -> (Arc<Exposures>, Option<u64>) {
     let (probe, member) = (state.probe_network(node).await, node.member_id());
     let (close_ms, time_ms) = (probe.next_close_ms, node.context().disk.environment.get_time_ms());
     // After a missed close, such as in a pause, the trades settle under the limit of the present date.
@@ -277,7 +283,7 @@ async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Opti
     let shortfalls = read_shortfalls(state, node).await;
     let compute =
         move |books: &Books| Exposures::compute(books, &probe.directory, member, date, &shortfalls);
-    (node.scan_books_for_read(compute).await, close_ms)
+    (Arc::new(node.scan_books_for_read(compute).await), close_ms)
 }
 
 /// Returns the projected shortfall of the asset `name`, unless it is 0.
@@ -315,7 +321,7 @@ pub(super) async fn get_projection(
     node.context().directory.refresh(node.client()).await?;
     let (exposures, close_time_ms) = read_exposures(&state, &node).await;
     let policy = state.is_funding_enabled(&node).then(|| state.funding.clone());
-    let describe = |names: &Names, (exposures, policy): &(Exposures, Option<_>)| {
+    let describe = |names: &Names, (exposures, policy): &(Arc<Exposures>, Option<_>)| {
         exposures.describe(names, policy.as_ref())
     };
     let mut projection = state.convert(&node, (exposures, policy), describe).await?;

@@ -40,18 +40,24 @@ use crate::ApiConfig;
 )]
 struct Specification;
 
-/// The handlers that `read_responses` does not cover here choose their own limit.
-fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<ApiState>> {
+/// The handlers that no limit covers here choose their own.
+fn create_protected_routes(
+    read_responses: ResponseLimit,
+    projection_responses: ResponseLimit,
+) -> OpenApiRouter<Arc<ApiState>> {
+    let projection_routes = OpenApiRouter::new()
+        .routes(routes!(projection::get_projection))
+        .route_layer(middleware::from_fn_with_state(projection_responses, limit_responses));
     OpenApiRouter::new()
         .routes(routes!(instructions::instruct_trades))
         .route_layer(DefaultBodyLimit::max(instructions::MAX_BODY_BYTES))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
-        .routes(routes!(projection::get_projection))
         .routes(routes!(agreements::list_agreements))
         .routes(routes!(batches::list_batches))
         .routes(routes!(batches::list_final_trades))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
+        .merge(projection_routes)
         .routes(routes!(account::get_status))
         .routes(routes!(order_token::get_order_token))
         .routes(routes!(submission::submit_trades))
@@ -75,7 +81,7 @@ fn create_public_routes() -> OpenApiRouter<Arc<ApiState>> {
 
 /// Returns the document that `/openapi.json` serves.
 pub fn build_openapi() -> openapi::OpenApi {
-    let protected_routes = create_protected_routes(ResponseLimit::new(0));
+    let protected_routes = create_protected_routes(ResponseLimit::new(0), ResponseLimit::new(0));
     let mut document = create_public_routes().merge(protected_routes).into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
@@ -92,8 +98,9 @@ pub fn build_openapi() -> openapi::OpenApi {
 
 fn create_router(state: Arc<ApiState>, token: Token) -> Router {
     let authentication = middleware::from_fn_with_state(token, require_token);
-    let protected_routes = create_protected_routes(state.read_responses.clone())
-        .route_layer(middleware::from_fn_with_state(state.clone(), record_request_start));
+    let protected_routes =
+        create_protected_routes(state.read_responses.clone(), state.projection_responses.clone())
+            .route_layer(middleware::from_fn_with_state(state.clone(), record_request_start));
     let routes = create_public_routes().merge(protected_routes.route_layer(authentication));
     let document = Bytes::from(encode_json(&build_openapi()));
     Router::from(routes.with_state(state))

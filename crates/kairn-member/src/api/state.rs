@@ -12,7 +12,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
     error::ApiError, freshness::are_books_readable, names::Names, padded_ids::PaddedIds,
-    responses::ResponseLimit, shortfalls::ShortfallCache, types::NetworkState,
+    projection::Exposures, responses::ResponseLimit, shared_scan::SharedScan,
+    shortfalls::ShortfallCache, types::NetworkState,
 };
 use crate::{
     FundingPolicy, MemberError, MemberNode,
@@ -64,6 +65,9 @@ pub(crate) struct ApiState {
     pub(super) bulk_responses: ResponseLimit,
     /// For the queued trades. A file of holds reads those first, and must not wait for a statement.
     pub(super) queued_responses: ResponseLimit,
+    /// For projections, which keep their permits while they wait for a scan.
+    pub(super) projection_responses: ResponseLimit,
+    pub(super) exposure_scans: SharedScan<(Arc<Exposures>, Option<u64>)>,
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
     pub(super) shortfalls: ShortfallCache,
@@ -94,6 +98,8 @@ impl ApiState {
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             queued_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
+            projection_responses: ResponseLimit::new(MAX_READ_RESPONSES),
+            exposure_scans: SharedScan::default(),
             agreement_lock: Default::default(),
             shortfalls: Default::default(),
             last_probe: Default::default(),

@@ -4,6 +4,7 @@ mod api;
 mod backlog_api;
 mod cached_names;
 mod complete_statements;
+mod concurrent_projections;
 mod earlier_spelling;
 mod exactly_once;
 mod fixture;
