@@ -15,6 +15,6 @@ The same function also takes the cover of a batch without the backlog, which a r
 
 **Rejected.** Storing the fact: the checkpoint would need a new format, which 0.5.0 could not read.
 
-**Cost.** After an overlapping batch, a restarted node can give a higher figure than a running one, until the next batch settles.
+**Cost.** After an overlapping batch, a restarted node can give a higher figure than a running one, until the next batch settles. The fix of [F285](bug-F285-restart-after-overlap.md) removed that.
 
 **Test.** `test_restart_keeps_the_shortfall_of_a_covered_chain`.

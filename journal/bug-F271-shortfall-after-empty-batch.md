@@ -12,6 +12,6 @@ It lasts until a batch with the backlog settles, and breaks C33 and I17. It show
 
 **Fix.** The books keep the earlier cover if a batch neither had the member's rolled trades nor changed its balances.
 
-**Cost.** A node that restarts just then lacks the earlier cover, and gives the higher figure until the next batch settles.
+**Cost.** A node that restarts just then lacks the earlier cover, and gives the higher figure until the next batch settles. The fix of [F285](bug-F285-restart-after-overlap.md) removed that.
 
 **Test.** `test_shortfall_after_a_batch_without_the_members_trades`.

@@ -1,6 +1,6 @@
 //! The verified part of the books, in the form in which it is stored.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
     AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, RULES_4, TradeDate,
@@ -12,7 +12,7 @@ use super::{
     Backlog, FinishedRequest,
     account::{Account, AccountExtension},
     requests::EarlyRequests,
-    shortfalls::ShortageReasons,
+    shortfalls::{BatchCover, ShortageReasons},
     trade_table::MatchState,
 };
 use crate::signers::SignerHistory;
@@ -57,6 +57,13 @@ pub struct CheckpointExtension {
     pub(super) backlog_source: Option<(TradeDate, BatchId)>,
     /// Present only from rules 4.
     pub(super) shortage_reasons: Option<ShortageReasons>,
+    /// The cover of the last informative batch, if `settled_batch` lacked the backlog. Otherwise the stream
+    /// rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
+    #[serde(
+        deserialize_with = "kairn_protocol::read_optional_end",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub(super) last_cover: Option<Arc<BatchCover>>,
 }
 
 impl Checkpoint {

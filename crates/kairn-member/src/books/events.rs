@@ -118,6 +118,7 @@ impl Books {
             // The checkpoint already holds the outcome of the batches that froze before its cursor.
             Event::Settled(certified) => {
                 self.settled_rules_version = certified.certificate.result.rules_version;
+                self.last_statement_batch = certified.certificate.result.batch_id;
                 if certified.certificate.result.batch_id > self.checkpoint.settled_batch {
                     self.settle_batch(log_index, *certified, observer, update)?;
                 }
@@ -262,6 +263,8 @@ impl Books {
             earlier,
             full_call,
             account: self.frozen.is_empty().then(|| self.account.clone()),
+            is_overlapping: !self.frozen.is_empty()
+                || self.last_statement_batch < self.checkpoint.settled_batch,
             call,
             call_digest,
             freeze_index,

@@ -79,6 +79,8 @@ struct FrozenBatch {
     earlier: NetTotals,
     /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
     account: Option<Account>,
+    /// Whether the batch froze before the previous one settled.
+    is_overlapping: bool,
     call: Arc<FundingCall>,
     /// `call`, with the carried trades in its positions.
     full_call: Arc<FundingCall>,
@@ -99,10 +101,13 @@ impl FrozenBatch {
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
-    /// The cover of the last informative batch. After a restart, it is that of the checkpoint's batch.
+    /// The cover of the last informative batch.
     last_cover: Option<Arc<BatchCover>>,
     /// The rules of the last statement in the stream.
     settled_rules_version: u32,
+    /// The batch of that statement. After a restart, it is lower than the checkpoint's until the stream
+    /// repeats that statement.
+    last_statement_batch: BatchId,
     carried_recorder: CarriedRecorder,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
@@ -164,8 +169,9 @@ impl Books {
         checkpoint.undo_tail();
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
-            last_cover: None,
+            last_cover: checkpoint.extension.last_cover.clone(),
             settled_rules_version: 0,
+            last_statement_batch: BatchId(0),
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),

@@ -14,7 +14,7 @@ use kairn_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::{
-    Backlog, Books, Net, PendingTrade, TradeInstructions, TradeTable,
+    Backlog, Books, PendingTrade, TradeInstructions, TradeTable,
     shortfalls::{BatchCover, ShortageReasons, is_shortage},
 };
 
@@ -32,7 +32,7 @@ pub struct NetworkConditions {
     pub is_readmission_enabled: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct CurrentShortfalls {
     /// The further cover that each asset needs, in ascending order of asset.
     pub amounts: Vec<(AssetId, u128)>,
@@ -230,19 +230,32 @@ impl RolledTrades {
             return compute_own(blocked.map(|(asset, _)| *asset).collect());
         }
         // Here a shortfall can roll the member's covered chains too, so those prove nothing.
-        let mut shortfalls = compute_own(BTreeSet::new());
+        let mut all_instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
         if !conditions.is_readmission_enabled {
-            // A trade whose reason names the counterparty counts in that position too.
-            let (mut net, amounts) = (Net::default(), &mut shortfalls.amounts);
-            self.iter_counted(conditions, is_shortage)
-                .for_each(|(table, index)| net.add_trade(table.get_terms(index)));
-            amounts.extend(cover.compute_shortfalls(cash_cap, &net.compute_positions()).0);
-            amounts.sort_unstable_by_key(|&(asset, amount)| (asset, Reverse(amount)));
-            amounts.dedup_by_key(|(asset, _)| *asset);
+            // A trade whose reason names the counterparty counts in the member's position too.
+            for (table, index) in self.iter_counted(conditions, is_shortage) {
+                let terms = table.get_terms(index);
+                all_instruments.entry(terms.instrument).or_default().add_trade(terms, false);
+            }
         }
+        let compute_all = |counts_receipts: bool| {
+            let list_blocked = |instruments: &FxHashMap<_, _>| {
+                BTreeSet::from_iter(instruments.keys().copied().filter(|_| !counts_receipts))
+            };
+            let mut shortfalls = compute_own(list_blocked(&instruments));
+            if !all_instruments.is_empty() {
+                let net = sum_positions(&all_instruments, &list_blocked(&all_instruments));
+                let amounts = &mut shortfalls.amounts;
+                amounts.extend(cover.compute_shortfalls(cash_cap, &net).0);
+                amounts.sort_unstable_by_key(|&(asset, amount)| (asset, Reverse(amount)));
+                amounts.dedup_by_key(|(asset, _)| *asset);
+            }
+            shortfalls
+        };
+        let shortfalls = compute_all(true);
         if shortfalls.amounts.is_empty() && !self.has_batch_shortfall && has_tried_trades {
             // The net of the trades was covered, and yet they rolled.
-            return compute_own(instruments.keys().copied().collect());
+            return compute_all(false);
         }
         shortfalls
     }

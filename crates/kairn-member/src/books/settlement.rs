@@ -65,9 +65,11 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
+        let has_backlog = verified.cover.has_backlog;
         if verified.shortfalls.is_some() || verified.cover.is_informative() {
             self.last_cover = Some(verified.cover.into());
         }
+        checkpoint.extension.last_cover = self.last_cover.clone().filter(|_| !has_backlog);
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
         }

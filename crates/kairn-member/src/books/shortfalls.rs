@@ -20,7 +20,7 @@ const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
 pub(super) type Shortfalls = (Vec<(AssetId, u128)>, Option<ShortageReasons>);
 
 /// Why the member lacked cover in the last batch that had its rolled trades.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ShortageReasons {
     cash: RollReason,
     securities: RollReason,
@@ -50,12 +50,12 @@ pub(super) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: A
 }
 
 /// The member's cover at the close of funding of a settled batch.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BatchCover {
     pub batch_id: BatchId,
     pub date: TradeDate,
-    /// Whether the batch had the trades that rolled before it. After a restart that is assumed, because
-    /// only a batch that overlapped the previous one can lack them.
+    /// Whether the batch had the trades that rolled before it. Only a batch that overlapped the previous
+    /// one can lack them.
     pub has_backlog: bool,
     /// The net of the trades that settled.
     settled: Vec<Position>,
@@ -68,7 +68,7 @@ pub(super) struct BatchCover {
 }
 
 impl BatchCover {
-    /// `account` is at the batch's close of funding. After a restart, the books no longer have `batch`.
+    /// `account` is at the batch's close of funding. `batch` is `None` for [`Books::restore_cover`].
     pub fn new(
         account: &Account,
         (batch_id, date): (BatchId, TradeDate),
@@ -81,7 +81,7 @@ impl BatchCover {
             batch_id,
             date,
             has_backlog: batch.is_none_or(|it| {
-                it.account.is_some() || it.call.carried.is_some() || !it.call.retried.is_empty()
+                !it.is_overlapping || it.call.carried.is_some() || !it.call.retried.is_empty()
             }),
             settled,
             balances: account.balances.clone(),
@@ -204,8 +204,12 @@ impl CarryChanges {
 /// A trade keeps the reason of its last roll while it is held or suspended, but then needs no cover.
 /// So these count only the trades that a batch carries, or that are about to join one.
 impl Books {
-    /// Rebuilds the cover of the checkpoint's batch, when the stream repeats its close of funding.
+    /// Rebuilds the cover of the checkpoint's batch, when the stream repeats its close of funding. That
+    /// batch had the backlog, unless the checkpoint stores a cover.
     pub(super) fn restore_cover(&mut self, batch_id: BatchId) {
+        if self.checkpoint.extension.last_cover.is_some() {
+            return;
+        }
         let Some(effects) = self.account.deferred_effects.get(&batch_id) else { return };
         let settled = effects.balances.iter().map(|it| Position {
             asset: it.asset,

@@ -1,6 +1,6 @@
 //! The shortfalls that the API gives agree with a model, and with what the next batches then do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kairn_member::{Books, CurrentShortfalls, NetworkConditions};
 use kairn_protocol::{limits::MAX_AMOUNT, *};
@@ -16,19 +16,26 @@ use crate::{
 };
 
 const DEALER: MemberId = MemberId(0);
+const CUSTOMER: MemberId = MemberId(2);
 
-fn compute_current(network: &Network, books: &Books, cash_limit: Option<u64>) -> CurrentShortfalls {
+fn read_conditions(network: &Network) -> NetworkConditions {
     let suspended = iter_members().filter(|member| read_books(network, *member).is_suspended());
-    let conditions = NetworkConditions {
+    NetworkConditions {
         suspended_members: suspended.collect(),
         is_readmission_enabled: network.genesis.parameters.is_readmission_enabled,
-    };
-    books.share_rolled_trades().compute_shortfalls(&conditions, |_| cash_limit)
+    }
+}
+
+fn compute_current(network: &Network, books: &Books, cash_limit: Option<u64>) -> CurrentShortfalls {
+    books.share_rolled_trades().compute_shortfalls(&read_conditions(network), |_| cash_limit)
 }
 
 fn restart_books(network: &Network, member: MemberId) -> Books {
-    let checkpoint = encode(read_books(network, member).checkpoint());
-    let mut books = Books::from_checkpoint(decode(&checkpoint).unwrap());
+    load_books(network, member, &encode(read_books(network, member).checkpoint()))
+}
+
+fn load_books(network: &Network, member: MemberId, checkpoint: &[u8]) -> Books {
+    let mut books = Books::from_checkpoint(decode(checkpoint).unwrap());
     read_stream(&mut books, &network.streams[member.to_index()], None).unwrap();
     books
 }
@@ -65,14 +72,13 @@ fn change_withholding(
     }
 }
 
-/// Runs batches of the dealer's trades, some of which overlap. Only `funded_members` have ample cover.
-fn generate_dealer_history(
+/// Only `funded_members` have ample cover.
+fn create_dealer_network(
     rules_version: u32,
     funded_members: &[MemberId],
     rng: &mut ChaCha8Rng,
-) -> (Network, Vec<(TradeNumber, MemberId)>) {
-    let (mut network, mut trades) =
-        (Network::with_rules(rules_version, Parameters::default()), Vec::new());
+) -> Network {
+    let mut network = Network::with_rules(rules_version, Parameters::default());
     for (member, asset) in
         iter_members().flat_map(|it| (0..=INSTRUMENT_COUNT).map(move |id| (it, id)))
     {
@@ -82,19 +88,51 @@ fn generate_dealer_history(
         };
         network.deposit(member, AssetId(asset), amount);
     }
+    network
+}
+
+fn submit_random_trade(
+    network: &mut Network,
+    rng: &mut ChaCha8Rng,
+) -> Option<(TradeNumber, MemberId)> {
+    let counterparty = MemberId(rng.random_range(1..MEMBER_COUNT));
+    let terms = TradeTerms {
+        side: *[Side::Buy, Side::Sell].choose(rng).unwrap(),
+        counterparty,
+        instrument: AssetId(rng.random_range(1..=INSTRUMENT_COUNT)),
+        quantity: rng.random_range(1..=3),
+        amount: rng.random_range(50..150),
+    };
+    network.submit_trade(DEALER, terms).map(|it| (it, counterparty))
+}
+
+/// Submits a purchase from [`SELLER`], and its resale to [`CUSTOMER`] at a similar price.
+fn submit_random_chain(
+    network: &mut Network,
+    rng: &mut ChaCha8Rng,
+) -> Vec<(TradeNumber, MemberId)> {
+    let instrument = AssetId(rng.random_range(1..=INSTRUMENT_COUNT));
+    let submit_trade = |(side, counterparty)| {
+        let amount = rng.random_range(100..150);
+        let terms = TradeTerms { side, counterparty, instrument, quantity: 2, amount };
+        network.submit_trade(DEALER, terms).map(|it| (it, counterparty))
+    };
+    [(Side::Buy, SELLER), (Side::Sell, CUSTOMER)].into_iter().filter_map(submit_trade).collect()
+}
+
+/// Runs batches of the dealer's trades, some of which overlap. Only `funded_members` have ample cover.
+fn generate_dealer_history(
+    rules_version: u32,
+    funded_members: &[MemberId],
+    rng: &mut ChaCha8Rng,
+) -> (Network, Vec<(TradeNumber, MemberId)>) {
+    let (mut network, mut trades) =
+        (create_dealer_network(rules_version, funded_members, rng), Vec::new());
     for _ in 0..rng.random_range(1..=3) {
         let batch_count = rng.random_range(1..=limits::MAX_BATCHES_IN_FLIGHT);
         for _ in 0..batch_count {
             for _ in 0..rng.random_range(1..=4) {
-                let counterparty = MemberId(rng.random_range(1..MEMBER_COUNT));
-                let terms = TradeTerms {
-                    side: *[Side::Buy, Side::Sell].choose(rng).unwrap(),
-                    counterparty,
-                    instrument: AssetId(rng.random_range(1..=INSTRUMENT_COUNT)),
-                    quantity: rng.random_range(1..=3),
-                    amount: rng.random_range(50..150),
-                };
-                trades.extend(network.submit_trade(DEALER, terms).map(|it| (it, counterparty)));
+                trades.extend(submit_random_trade(&mut network, rng));
             }
             freeze_and_authorise(&mut network);
         }
@@ -153,6 +191,80 @@ fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() 
         }
     }
     assert!(change_count > 50 && deposit_count > 50, "{change_count} and {deposit_count} cases");
+}
+
+#[test]
+fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
+    let (mut model_count, mut chain_count) = (0, 0);
+    for seed in 0..80 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let rules_version = [3, RULES_4, RULES_VERSION, RULES_VERSION][seed as usize % 4];
+        // The model needs funded counterparties, and an authorisation of every batch.
+        let has_model = seed % 8 < 4;
+        let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
+        let funded_members = if has_model { &counterparties[..] } else { &[CUSTOMER] };
+        let mut network = create_dealer_network(rules_version, funded_members, &mut rng);
+        let (mut trades, mut checkpoints) = (Vec::new(), BTreeSet::new());
+        // For each unsettled batch: whether it overlaps the previous one.
+        let mut overlap_flags = VecDeque::new();
+        // The shortfalls may lack a deposit until a batch that overlaps none has settled.
+        let mut has_recent_deposit = false;
+        let mut restarted = Books::new(&network.genesis, DEALER);
+        for step in 0..30 {
+            match rng.random_range(0..8) {
+                0..3 if overlap_flags.len() < limits::MAX_BATCHES_IN_FLIGHT as usize => {
+                    match rng.random_range(0..4) {
+                        0 => trades.extend(submit_random_trade(&mut network, &mut rng)),
+                        1 => trades.extend(submit_random_chain(&mut network, &mut rng)),
+                        _ => {}
+                    }
+                    overlap_flags.push_back(!overlap_flags.is_empty());
+                    network.freeze();
+                    for member in iter_members() {
+                        if has_model || rng.random_ratio(7, 8) {
+                            network.authorise_batch(member, MAX_AMOUNT, Vec::new());
+                        }
+                    }
+                }
+                0..6 => {
+                    settle_batch(&mut network);
+                    has_recent_deposit &= overlap_flags.pop_front() != Some(false);
+                }
+                6 => change_withholding(&mut network, &trades, &mut rng),
+                _ => {
+                    for (asset, amount) in
+                        compute_expected(&network, DEALER, &read_books(&network, DEALER))
+                    {
+                        network.deposit(DEALER, asset, amount as u64);
+                        has_recent_deposit = true;
+                    }
+                }
+            }
+            let books = read_books(&network, DEALER);
+            let conditions = read_conditions(&network);
+            let compute_shortfalls = |books: &Books| {
+                books.share_rolled_trades().compute_shortfalls(&conditions, |_| None)
+            };
+            let expected = compute_shortfalls(&books);
+            chain_count += usize::from(!expected.blocked_instruments.is_empty());
+            let model_amounts = (has_model && !has_recent_deposit)
+                .then(|| compute_expected(&network, DEALER, &books));
+            model_count += usize::from(model_amounts.as_ref().is_some_and(|it| !it.is_empty()));
+            // One node restarts at every step. The others start from each earlier checkpoint.
+            restarted = load_books(&network, DEALER, &encode(restarted.checkpoint()));
+            checkpoints.insert(encode(books.checkpoint()));
+            let others =
+                Vec::from_iter(checkpoints.iter().map(|it| load_books(&network, DEALER, it)));
+            for books in others.iter().chain([&restarted]) {
+                let current = compute_shortfalls(books);
+                assert_eq!(current, expected, "seed {seed}, step {step}");
+                if let Some(amounts) = &model_amounts {
+                    assert_eq!(current.amounts, *amounts, "seed {seed}, step {step}");
+                }
+            }
+        }
+    }
+    assert!(model_count > 200 && chain_count > 10, "{model_count} and {chain_count} cases");
 }
 
 /// Returns the instruments in which the dealer's balances pay for some set of `uncovered`.
@@ -220,6 +332,34 @@ fn new_trade_leaves_the_shortfall_with_the_suspension_of_its_counterparty() {
             run_batch(&mut network);
         }
     }
+}
+
+#[test]
+fn member_that_is_short_only_between_two_exclusions_has_a_shortfall() {
+    let mut network =
+        Network::new(Parameters { is_readmission_enabled: false, ..Parameters::default() });
+    let (instrument, purchases) = (
+        AssetId(1),
+        [(3, 0, 79), (1, 3, 62), (1, 0, 35), (0, 2, 34), (1, 3, 104), (2, 1, 108), (2, 3, 40)],
+    );
+    for (member, amounts) in iter_members().zip([[45, 1], [196, 0], [106, 2], [126, 3]]) {
+        for (asset, amount) in [AssetId::CASH, instrument].into_iter().zip(amounts) {
+            if amount > 0 {
+                network.deposit(member, asset, amount);
+            }
+        }
+    }
+    for (buyer, seller, amount) in purchases {
+        let (side, counterparty) = (Side::Buy, MemberId(seller));
+        let terms = TradeTerms { side, counterparty, instrument, quantity: 1, amount };
+        network.submit_trade(MemberId(buyer), terms).unwrap();
+    }
+    (0..3).for_each(|_| run_batch(&mut network));
+    // The dealer's security covers its first sale alone, and also the net of its three trades.
+    assert_eq!(list_uncovered(&network).len(), 1);
+    let current = compute_current(&network, &read_books(&network, DEALER), None);
+    assert_eq!(current.amounts, [(instrument, 1)]);
+    assert_eq!(settle_with_deposits(&network, &current.amounts), []);
 }
 
 #[test]
