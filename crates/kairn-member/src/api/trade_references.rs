@@ -153,8 +153,56 @@ pub(super) async fn select_listed_trades(
         }
         (UnacceptedTrades::Ids(ids), keys)
     };
-    let selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
+    let mut selection =
+        resolve_references(state, node, start, keys.clone(), unaccepted.list_ids()).await?;
+    let unknown = keys
+        .into_iter()
+        .enumerate()
+        .filter(|(index, _)| matches!(selection[*index], Err(NOT_PENDING)));
+    for index in find_queued_indexes(state, node, unknown.collect()).await? {
+        selection[index] = Err(STILL_QUEUED);
+    }
     Ok((selection, unaccepted))
+}
+
+/// Returns `error`, the failure to find an accepted trade, with the cause if that trade is queued.
+pub(super) async fn describe_missing_trade(
+    state: &ApiState,
+    node: &MemberNode,
+    reference: &TradeReference,
+    error: ApiError,
+) -> ApiError {
+    let (true, Ok(key)) = (error.is_not_found(), parse_reference(reference)) else { return error };
+    match find_queued_indexes(state, node, vec![(0, key)]).await {
+        Ok(indexes) if indexes.is_empty() => error,
+        Ok(_) => ApiError::not_found(format!(
+            "trade_id {:?}: {STILL_QUEUED}, and will be sent; repeat the request once the network has accepted it",
+            reference.trade_id
+        )),
+        Err(error) => error,
+    }
+}
+
+/// Returns the index of each of `keys` that a row without an answer has.
+async fn find_queued_indexes(
+    state: &ApiState,
+    node: &MemberNode,
+    keys: Vec<(usize, ParsedReference)>,
+) -> Result<Vec<usize>, ApiError> {
+    if node.get_outbox_status().trade_count == 0 {
+        return Ok(Vec::new());
+    }
+    let retained_dates = match keys.iter().any(|(_, (_, date))| date.is_none()) {
+        true => Vec::from_iter(list_retained_dates(state, node).await?),
+        false => Vec::new(),
+    };
+    let outbox = node.context().outbox.clone();
+    let is_queued = move |(_, (trade_id, date)): &(usize, ParsedReference)| {
+        let dates = date.as_ref().map_or(&retained_dates[..], std::slice::from_ref);
+        !outbox.list_queued_dates(trade_id.compute_key(), dates).is_empty()
+    };
+    let search = move || keys.into_iter().filter(is_queued).map(|(index, _)| index).collect();
+    Ok(node.context().disk.environment.run_blocking(search).await)
 }
 
 /// Returns the id of the trade of `reference` if that is not accepted, with the rows to withdraw.
