@@ -18,8 +18,7 @@ the forced promotion uses this set. It is a function of the log, so no two repli
 
 **Rejected.** Taking the set from `network.toml`: the files may differ between replicas, and from the backup. Only making the backup wait: that helps no backup of 0.5.0. Refusing to rejoin without a majority: a rehearsal on one machine does that.
 
-**Limit.** Each remaining replica must restore that backup with this release, as "A restore" says. Surviving disks with such a membership have no such file, so they log the warning and elect no leader: after a replacement by 0.5.0,
-or after a failure of all replicas within about 200 ms of one. That is [F276](bug-F276-surviving-membership-lags-ledger.md).
+**Limit.** Surviving disks with such a membership have no such file. That was [F276](bug-F276-surviving-membership-lags-ledger.md).
 
 **Tests.** `restore_uses_the_ledgers_replicas_if_the_membership_lags`, one more initial state of the model, and `test_backup_in_which_the_replaced_replica_still_votes_settles`, which has the membership of case 2.
 Both cases were also repeated on real processes, case 2 with a backup of 0.5.0.

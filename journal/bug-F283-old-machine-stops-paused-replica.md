@@ -19,6 +19,8 @@ This fixes the reported case.
 
 **Why it is open.** With an empty `data` on the old machine, the restored replica still exits, as one run of the same steps showed. Its peers cannot tell that process from a replica that the operator has moved back to the ledger's address,
 for which the ledger records no change. Refusing it too would block that move until every peer restarts. Correcting the ledger's address, or stopping the old machine, avoids it.
+A model testing other fixes saw a second way once, on a heavily loaded machine, with the old machine's former disk. A peer restarted, and its search for rejoined peers took the whole `SEARCH_TIMEOUT` of 1 s.
+It then called the snapshot's address, and passed the old machine's generation on. The partial fix does not cover that, because no search chose that address.
 
 **Tests.** `test_waiting_old_machine_does_not_stop_a_paused_replica`. `test_empty_old_machine_does_not_stop_a_paused_replica` in `tests/known_issues` is expected to fail.
 The test of F246 waited for the change to the old machine, so it now runs with an empty disk there too, where that change still happens.

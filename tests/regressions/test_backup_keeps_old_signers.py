@@ -59,6 +59,24 @@ def test_backup_in_which_the_replaced_replica_still_votes_settles(network):
     check_restore_without_the_first_replica(network)
 
 
+@pytest.mark.parametrize("survivor_ids", [(2, 4), (4, 2)])
+def test_surviving_disk_on_which_the_replaced_replica_still_votes_settles(network, survivor_ids):
+    replace_without_changing_voters(network)
+    network.run_command("deposit", network.buyer, "EUR", 1, "--reference=LAST-DEPOSIT")
+    network.kill_nodes()
+    for replica_id in survivor_ids:
+        replica = f"replicas/{replica_id}"
+        network.set_option(replica, "lost_replicas", "[1, 3]")
+        options = ["--config", network.get_config_path(replica), "--allow-lost-majority"]
+        network.run_command("restore", *options)
+        network.start_nodes(replica)
+    network.wait_for_replicas(2, RECOVERY_TIMEOUT_SECONDS)
+    network.run_command("operator", "resume")
+    network.wait_for_batches(2)
+    assert "LAST-DEPOSIT" in network.run_process("movements", "--json").stdout
+    network.run_command("audit", "--as", "auditor")
+
+
 @pytest.mark.parametrize("backup_arguments", [["backup"], []])
 def test_intact_voter_and_a_learner_settle_and_lose_nothing(network, backup_arguments):
     replace_third_replica(network)

@@ -3,7 +3,10 @@
 use std::{io, ops::Range, path::Path};
 
 use bytes::Bytes;
-use kairn_coordinator::rejoin::{LogId, compute_epoch};
+use kairn_coordinator::{
+    promotion::has_remaining_majority,
+    rejoin::{LogId, compute_epoch},
+};
 use kairn_platform::{Environment, FileSystem};
 use kairn_protocol::{DecodeError, HistoryEpochId, LogIndex};
 use kairn_storage::StorageError;
@@ -11,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     config::ConsensusConfig,
-    entry::{Entry, EntryKind, PAGE_BYTES},
+    entry::{Entry, EntryKind, PAGE_BYTES, get_next_index},
     handle::Consensus,
-    log::{Disk, PERMISSION_FILE_NAME},
+    log::{Disk, LogView, PERMISSION_FILE_NAME},
     output::ApplyPoint,
 };
 
@@ -125,9 +128,59 @@ pub fn is_snapshot_of_log(
     Ok(match view.get_last() {
         // Only a restore abandons committed entries, and it begins a new epoch.
         Some(last) if last.index < log_id.index => get_epoch(last) == get_epoch(log_id),
-        _ => {
-            view.get_purged() == Some(log_id)
-                || view.get_range().contains(&log_id.index) && view.contains(log_id)
-        }
+        _ => continues_from(&view, log_id),
     })
+}
+
+fn continues_from(view: &LogView, log_id: LogId) -> bool {
+    view.get_purged() == Some(log_id)
+        || view.get_range().contains(&log_id.index) && view.contains(log_id)
+}
+
+/// The entries of a stopped replica's log that follow its snapshot. The last ones may not be committed.
+pub struct LogTail {
+    disk: Disk,
+    next_index: LogIndex,
+    pub last_log_id: LogId,
+}
+
+impl LogTail {
+    /// Returns the tail only if the replica may lose a majority, and `config.lost_replicas` leaves none of
+    /// the log's voters, even with its learners. Only the ledger's replicas can then elect a leader.
+    pub fn open_without_majority(
+        environment: &Environment,
+        config: &ConsensusConfig,
+        snapshot: Option<&ApplyPoint>,
+    ) -> Result<Option<Self>, StorageError> {
+        if config.lost_replicas.is_empty()
+            || !is_lost_majority_allowed(&*environment.file_system, &config.directory)?
+        {
+            return Ok(None);
+        }
+        let Some((disk, view)) = Disk::inspect(environment, config)? else { return Ok(None) };
+        let membership = view.get_last_membership().or(snapshot.map(|point| &point.membership));
+        let has_majority = membership.is_none_or(|membership| {
+            let members = membership.voter_sets.last().map(|it| it | &membership.learners);
+            [&membership.voter_sets, members.as_slice()]
+                .iter()
+                .any(|sets| has_remaining_majority(sets, &config.lost_replicas))
+        });
+        let is_complete = match snapshot {
+            Some(point) => continues_from(&view, point.log_id),
+            None => view.get_purged().is_none(),
+        };
+        let next_index = get_next_index(snapshot.map(|point| point.log_id));
+        let last_log_id = view.get_last().filter(|_| is_complete && !has_majority);
+        Ok(last_log_id.map(|last_log_id| Self { disk, next_index, last_log_id }))
+    }
+
+    /// Returns the next records, or `None` after the last one.
+    pub fn read_page(&mut self) -> Result<Option<Vec<LogRecord>>, StorageError> {
+        if self.next_index > self.last_log_id.index {
+            return Ok(None);
+        }
+        let records = self.disk.log.read(self.next_index..u64::MAX, PAGE_BYTES as usize)?;
+        self.next_index += records.len() as u64;
+        Ok(Some(records.into_iter().map(LogRecord).collect()))
+    }
 }

@@ -57,7 +57,7 @@ mod wire;
 mod tests;
 
 pub use backup::{
-    LogRecord, allow_lost_majority, is_lost_majority_allowed, is_snapshot_needed,
+    LogRecord, LogTail, allow_lost_majority, is_lost_majority_allowed, is_snapshot_needed,
     is_snapshot_of_log, restore_log,
 };
 pub use codec::PayloadCodec;

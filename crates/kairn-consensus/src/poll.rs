@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream::FuturesUnordered};
-use kairn_coordinator::rejoin::Report;
+use kairn_coordinator::{promotion::RestoredReplicas, rejoin::Report};
 use kairn_protocol::{ReplicaId, decode, encode};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -43,6 +43,10 @@ pub(crate) fn build_report(node: &Node) -> Report {
             || time_ms >= node.config.bootstrap_deadline_ms,
         is_active_leader: status.role == Role::Leader && status.has_majority,
         is_lost_majority_allowed: node.log.is_lost_majority_allowed && !status.is_rejoined,
+        ledger_replicas: RestoredReplicas::find_ids(
+            node.config.restored_replicas.as_ref(),
+            last_log_id,
+        ),
     }
 }
 
@@ -61,6 +65,7 @@ pub(crate) fn answer_poll(
         report: encode(&report).into(),
         learners: report.learners.iter().map(|id| id.0).collect(),
         is_lost_majority_allowed: report.is_lost_majority_allowed,
+        ledger_replicas: report.ledger_replicas.iter().map(|id| id.0).collect(),
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
@@ -87,7 +92,9 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
         decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))?;
     let learners = reply.learners.into_iter().map(ReplicaId).collect();
     let is_lost_majority_allowed = reply.is_lost_majority_allowed;
-    Ok((Report { learners, is_lost_majority_allowed, ..report }, !reply.is_caller_unverified))
+    let ledger_replicas = reply.ledger_replicas.into_iter().map(ReplicaId).collect();
+    let report = Report { learners, is_lost_majority_allowed, ledger_replicas, ..report };
+    Ok((report, !reply.is_caller_unverified))
 }
 
 /// Polls `caller` at its address in the background, which shows the generation that runs there.

@@ -11,12 +11,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejoin::{Ballot, LogId, RejoinConfig, Report, compute_epoch};
 
-/// The ledger's replicas as of the committed entry `log_id`, at which a backup ends. Raft's membership may
+/// The ledger's replicas as of the entry `log_id`, at which a backup or a surviving log ends. Raft's membership may
 /// still lack a new replica there, or have a removed one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RestoredReplicas {
     pub log_id: LogId,
     pub ids: BTreeSet<ReplicaId>,
+}
+
+impl RestoredReplicas {
+    /// Returns the ids if `restored` is of a log that ends at `last_log_id`, and otherwise none.
+    pub fn find_ids(restored: Option<&Self>, last_log_id: Option<LogId>) -> BTreeSet<ReplicaId> {
+        let restored = restored.filter(|it| Some(it.log_id) == last_log_id);
+        restored.map(|it| it.ids.clone()).unwrap_or_default()
+    }
 }
 
 /// The next step of a replica that has accepted the loss, and whose log reaches its floor.
@@ -46,8 +54,8 @@ pub fn find_promoted_voters(report: &Report, config: &RejoinConfig) -> Option<BT
     }
     let members = report.voter_sets.last()? | &report.learners;
     let restored =
-        config.restored_replicas.as_ref().filter(|it| Some(it.log_id) == report.last_log_id);
-    let mut candidates = [members].into_iter().chain(restored.map(|it| it.ids.clone()));
+        RestoredReplicas::find_ids(config.restored_replicas.as_ref(), report.last_log_id);
+    let mut candidates = [members, restored].into_iter();
     candidates.find(|it| has_remaining_majority(std::slice::from_ref(it), &config.lost_replicas))
 }
 

@@ -91,6 +91,9 @@ pub struct Report {
     /// The replica has the permission to lose a majority, and has not rejoined. It travels like `learners`.
     #[serde(skip)]
     pub is_lost_majority_allowed: bool,
+    /// The ledger's replicas as of `last_log_id`, or none if they are unknown. They travel like `learners`.
+    #[serde(skip)]
+    pub ledger_replicas: BTreeSet<ReplicaId>,
 }
 
 impl Report {
@@ -327,6 +330,13 @@ impl Rejoin {
         let (&best_id, best) =
             sources.iter().max_by_key(|(_, report)| report.last_log_id).expect("own report exists");
         let log_floor = best.last_log_id.unwrap_or(LogId::GENESIS);
+        // A replica that must copy the best log cannot have replayed it.
+        let has_replayed =
+            |it: &&&Report| it.last_log_id == Some(log_floor) && !it.ledger_replicas.is_empty();
+        if let Some(report) = sources.values().find(has_replayed) {
+            let ids = report.ledger_replicas.clone();
+            self.config.restored_replicas = Some(RestoredReplicas { log_id: log_floor, ids });
+        }
         let voter_sets = match best.voter_sets.as_slice() {
             [] => std::slice::from_ref(&self.config.genesis_voters),
             voter_sets => voter_sets,

@@ -15,6 +15,7 @@ fn late_replica_joins_the_epoch_that_its_peers_have_begun() {
         last_log_id: None,
         voter_sets: Vec::new(),
         learners: Default::default(),
+        ledger_replicas: Default::default(),
         is_lost_majority_allowed: false,
         has_lost_disk: true,
         has_abandoned_log: true,

@@ -173,7 +173,13 @@ pub(crate) async fn run_replica_with_console(
             "allow_lost_majority has no effect; use `kairn restore --allow-lost-majority`"
         );
     }
-    consensus_config.restored_replicas = backup::read_restored_replicas(&environment, &config);
+    consensus_config.restored_replicas = backup::find_restored_replicas(
+        &environment,
+        &config,
+        &consensus_config,
+        &network.genesis,
+        &store,
+    );
     consensus_config.sole_voter_delay = peer::SOLE_VOTER_DELAY;
     consensus_config.seed_replicas = (peers.list_peers().into_iter())
         .filter(|id| network.replicas.iter().any(|replica| replica.id == *id))

@@ -18,13 +18,11 @@ use kairn_protocol::LogIndex;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::writer::{Callback, Operation, Writer};
 pub(crate) use self::{
     disk::{Disk, PERMISSION_FILE_NAME},
     generations::read_generations,
-};
-use self::{
     view::LogView,
-    writer::{Callback, Operation, Writer},
 };
 use crate::{
     config::ConsensusConfig,

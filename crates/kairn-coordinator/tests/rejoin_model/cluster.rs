@@ -120,6 +120,8 @@ pub struct Replica {
     /// Only an initial state sets it.
     has_lost_disk: bool,
     is_lost_majority_allowed: bool,
+    /// [`Cluster::restored_replicas`], if the log ended at that entry when the process started.
+    replayed_replicas: Option<RestoredReplicas>,
     /// `None` once rejoined.
     pub recovery: Option<Box<Recovery>>,
 }
@@ -177,6 +179,7 @@ impl Replica {
             is_stopped: false,
             has_lost_disk: false,
             is_lost_majority_allowed: false,
+            replayed_replicas: None,
             recovery: None,
         }
     }
@@ -255,15 +258,15 @@ impl Cluster {
         }
     }
 
-    /// Like [`Self::lose_half_of_voters`], but the others restore a backup in which only the ledger has the
-    /// last replica.
-    pub fn restore_before_learner(&mut self) {
-        self.lose_half_of_voters(Disk::Current, Disk::Current, false);
+    /// Like [`Self::lose_half_of_voters`], but only the ledger has the last replica, which starts on `new_disk`.
+    /// If `is_restored`, the other voters are on a backup.
+    pub fn lose_voters_before_learner(&mut self, is_restored: bool, new_disk: Disk) {
+        self.lose_half_of_voters(Disk::Current, new_disk, false);
         let log_id = get_last_log_id(&self.committed).unwrap();
         let ids = (0..self.replicas.len()).map(to_replica_id).collect();
         self.restored_replicas = Some(RestoredReplicas { log_id, ids });
         for id in self.list_remaining_ids() {
-            self.replicas[id].has_lost_disk = true;
+            self.replicas[id].has_lost_disk |= is_restored;
             self.restart(id, Disk::Current);
         }
     }
@@ -536,6 +539,9 @@ impl Cluster {
     }
 
     fn restart(&mut self, id: usize, disk: Disk) {
+        let last_log_id = self.replicas[id].get_last_log_id().filter(|_| disk == Disk::Current);
+        self.replicas[id].replayed_replicas =
+            self.restored_replicas.clone().filter(|it| Some(it.log_id) == last_log_id);
         let added_ids = (self.count_genesis_replicas()..self.replicas.len())
             .filter(|_| self.mutation != Some(Mutation::NoAddedReplicas));
         let mut rejoin = Rejoin::new(RejoinConfig {
@@ -543,7 +549,7 @@ impl Cluster {
             genesis_voters: (0..self.count_genesis_replicas()).map(to_replica_id).collect(),
             added_replicas: added_ids.map(to_replica_id).collect(),
             lost_replicas: self.list_lost_replicas(),
-            restored_replicas: self.restored_replicas.clone(),
+            restored_replicas: self.replicas[id].replayed_replicas.clone(),
         });
         let replica = &mut self.replicas[id];
         if replica.is_lost_majority_allowed {
@@ -593,6 +599,10 @@ impl Cluster {
             learners: learner.into_iter().filter(|_| self.restored_replicas.is_none()).collect(),
             has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
+            ledger_replicas: RestoredReplicas::find_ids(
+                replica.replayed_replicas.as_ref(),
+                replica.get_last_log_id(),
+            ),
             is_lost_majority_allowed: replica.is_lost_majority_allowed,
             is_active_leader: matches!(replica.role, Role::Leader(_))
                 && supporters.count() > self.replicas.len() / 2,

@@ -90,8 +90,13 @@ impl Model for RejoinModel {
                 cluster
             };
             let mut states = Vec::from(cases.map(create_state));
-            cluster.restore_before_learner();
-            states.push(cluster);
+            for (is_restored, new_disk) in
+                [(true, Disk::Current), (false, Disk::Empty), (false, Disk::Old)]
+            {
+                let mut cluster = cluster.clone();
+                cluster.lose_voters_before_learner(is_restored, new_disk);
+                states.push(cluster);
+            }
             return states;
         }
         if self.has_added_replicas {

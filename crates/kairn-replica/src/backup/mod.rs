@@ -32,7 +32,7 @@ pub(crate) use self::{
     commit_point::{find_fork_point, is_epoch_pending, read_commit_point, record_commit_points},
     lost_majority::{read_bootstrap_deadline_ms, record_first_service},
     restore::check_restore_finished,
-    restored_replicas::read_restored_replicas,
+    restored_replicas::find_restored_replicas,
 };
 pub use self::{
     create::{ReplicaUnavailable, create_backup, verify_backup},

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use kairn_consensus::LogRecord;
 use kairn_ledger::{SignatureCheck, prepare_entries};
 use kairn_protocol::{
     BatchId, CertificateChain, Digest, EventBuffer, Genesis, HistoryEpochId, LogIndex, ReplicaId,
@@ -121,8 +122,7 @@ impl<'a> CopyPlan<'a> {
             settled_digest: chain.digest,
             accepted_trade_count: state.admission.accepted_trade_count(),
         };
-        let replica_ids =
-            state.admission.directory().list_replica_keys().iter().map(|it| it.id).collect();
+        let replica_ids = collect_replica_ids(&state);
         let last_chunk = snapshot_end.0.batch_id;
         Ok(VerifiedCopy { store, snapshot, last_chunk, summary, replica_ids })
     }
@@ -204,30 +204,12 @@ impl<'a> CopyPlan<'a> {
     }
 
     fn replay_log(&self, state: &mut LedgerState) -> anyhow::Result<()> {
-        let LedgerState { admission, settlement, trade_index, .. } = state;
-        let mut events = EventBuffer::default();
         let mut indexes = self.offer.get_log_range();
         for digest in self.log_pages {
-            let (mut entry_indexes, mut entries) = (Vec::new(), Vec::new());
-            for record in self.backup.read_log_page(*digest)? {
-                let (index, payload) = record.decode_entry()?;
-                ensure!(indexes.next() == Some(index), "log entry {index} is out of order");
-                if let Some(payload) = payload {
-                    entry_indexes.push(index);
-                    entries.push(kairn_gateway::decode_entry(&payload)?.0);
-                }
-            }
-            let entries = prepare_entries(entries, admission.directory(), SignatureCheck::Verify);
-            for (index, entry) in entry_indexes.into_iter().zip(entries) {
-                let matches = trade_index.lookup(entry.lookups())?;
-                let output =
-                    admission.apply(index, entry, &matches, |keys| trade_index.lookup(keys))?;
-                trade_index.insert(&output.new_records)?;
-                trade_index.drop_dates_before(admission.index_floor());
-                events.clear();
-                settlement.apply(output.admitted, &mut events, &mut |_| {})?;
-                self.check_previous(admission.chain().batch_id, admission.chain().digest)?;
-            }
+            let records = self.backup.read_log_page(*digest)?;
+            replay_page(state, records, &mut indexes, |chain| {
+                self.check_previous(chain.batch_id, chain.digest)
+            })?;
         }
         ensure!(indexes.is_empty(), "log entries {indexes:?} are absent");
         Ok(())
@@ -239,6 +221,41 @@ impl<'a> CopyPlan<'a> {
         }
         Ok(())
     }
+}
+
+/// Applies `records`, which must have the next of `indexes`, and calls `check_chain` after each entry.
+pub(super) fn replay_page(
+    state: &mut LedgerState,
+    records: Vec<LogRecord>,
+    indexes: &mut impl Iterator<Item = LogIndex>,
+    check_chain: impl Fn(&CertificateChain) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let LedgerState { admission, settlement, trade_index, .. } = state;
+    let mut events = EventBuffer::default();
+    let (mut entry_indexes, mut entries) = (Vec::new(), Vec::new());
+    for record in records {
+        let (index, payload) = record.decode_entry()?;
+        ensure!(indexes.next() == Some(index), "log entry {index} is out of order");
+        if let Some(payload) = payload {
+            entry_indexes.push(index);
+            entries.push(kairn_gateway::decode_entry(&payload)?.0);
+        }
+    }
+    let entries = prepare_entries(entries, admission.directory(), SignatureCheck::Verify);
+    for (index, entry) in entry_indexes.into_iter().zip(entries) {
+        let matches = trade_index.lookup(entry.lookups())?;
+        let output = admission.apply(index, entry, &matches, |keys| trade_index.lookup(keys))?;
+        trade_index.insert(&output.new_records)?;
+        trade_index.drop_dates_before(admission.index_floor());
+        events.clear();
+        settlement.apply(output.admitted, &mut events, &mut |_| {})?;
+        check_chain(admission.chain())?;
+    }
+    Ok(())
+}
+
+pub(super) fn collect_replica_ids(state: &LedgerState) -> BTreeSet<ReplicaId> {
+    state.admission.directory().list_replica_keys().iter().map(|it| it.id).collect()
 }
 
 pub(super) fn describe_fork(previous: &BackupSummary) -> String {
