@@ -43,7 +43,7 @@ pub use self::{
 /// Where a backup ends. It holds every command that was acknowledged before `start_time_ms`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupSummary {
-    /// A Unix time, by the clock of the machine that made the backup.
+    /// A Unix time: that of the backup's start, or the ledger's clock in it if that is earlier.
     pub start_time_ms: u64,
     pub last_index: LogIndex,
     pub settled_batch: BatchId,

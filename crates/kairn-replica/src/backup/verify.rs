@@ -116,7 +116,8 @@ impl<'a> CopyPlan<'a> {
         self.copy_history(source, &history_directory, &snapshot_end, on_progress).await?;
         self.verify_certificates(&history_directory, &snapshot_end.0)?;
         let summary = BackupSummary {
-            start_time_ms: self.start_time_ms,
+            // The local clock may be ahead, but a majority of the replicas' clocks set the ledger's.
+            start_time_ms: self.start_time_ms.min(state.admission.time_ms()),
             last_index: self.offer.last_index,
             settled_batch: chain.batch_id,
             settled_digest: chain.digest,
