@@ -9,6 +9,7 @@ import subprocess
 import tomllib
 from contextlib import contextmanager
 from datetime import UTC, datetime
+from http.client import HTTPConnection
 from pathlib import Path
 
 import httpx
@@ -136,13 +137,24 @@ class Network(LocalNetwork):
         api = tomllib.loads(path.read_text())["api"]
         return api["listen_address"], path.parent / api["token_file"]
 
-    def queue_trade(self, trade):
+    def start_download(self, path):
+        """Return a response of the buyer's node whose body is unread."""
+        address, token_path = self.read_buyer_api()
+        headers = {"Authorization": f"Bearer {token_path.read_text().strip()}"}
+        connection = HTTPConnection(address)
+        connection.request("GET", path, headers=headers | {"Connection": "close"})
+        response = connection.getresponse()
+        assert response.status == 200
+        return response
+
+    def queue_trade(self, trade, *other_trades):
         """Return the trade's status at the buyer's node, without waiting for the network."""
         address, token_path = self.read_buyer_api()
         token = token_path.read_text().strip()
+        rows = [asdict(it).items() for it in (trade, *other_trades)]
         response = httpx.post(
             f"http://{address}/v1/trades?timeout_ms=1000",
-            json={"trades": [{name: str(value) for name, value in asdict(trade).items()}]},
+            json={"trades": [{name: str(value) for name, value in row} for row in rows]},
             headers={"Authorization": f"Bearer {token}"},
             trust_env=False,
             timeout=60,

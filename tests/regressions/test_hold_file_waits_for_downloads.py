@@ -1,24 +1,8 @@
 """A hold file with a title, while two slow clients download large responses."""
 
-import tomllib
 from contextlib import ExitStack
-from http.client import HTTPConnection
 
 from msgspec.structs import replace
-
-
-def start_download(network, path):
-    """Return a response whose body is unread."""
-    config_path = network.get_config_path(network.buyer_node)
-    api = tomllib.loads(config_path.read_text())["api"]
-    token = (config_path.parent / api["token_file"]).read_text().strip()
-    connection = HTTPConnection(api["listen_address"])
-    connection.request(
-        "GET", path, headers={"Authorization": f"Bearer {token}", "Connection": "close"}
-    )
-    response = connection.getresponse()
-    assert response.status == 200
-    return response
 
 
 def test_hold_file_does_not_wait_for_statement_downloads(network):
@@ -36,7 +20,7 @@ def test_hold_file_does_not_wait_for_statement_downloads(network):
     )
     with ExitStack() as stack:
         path = f"/v1/statements/{trade.trade_date}"
-        downloads = [stack.enter_context(start_download(network, path)) for _ in range(2)]
+        downloads = [stack.enter_context(network.start_download(path)) for _ in range(2)]
         network.run_command("hold", "--as", network.buyer, "--file", "holds.csv")
         # The node closes a stalled download after 20 s, so complete ones show that the hold did not wait.
         for download in downloads:

@@ -21,6 +21,7 @@ import msgspec
 from .combiner import RequestCombiner
 from .errors import (
     ApiError,
+    NotFoundError,
     OutcomeUnknownError,
     RejectedError,
     SettlementTimeoutError,
@@ -301,8 +302,17 @@ class MemberClient:
         Raises TradeCancelledError if it was cancelled. For many trades, use
         `follow_events`.
         """
-        for _ in iterate_attempts(timeout_seconds):
-            details = self.get_trade(trade_id, trade_date)
+        for attempt_index, _ in enumerate(iterate_attempts(timeout_seconds)):
+            try:
+                details = self.get_trade(trade_id, trade_date)
+            except NotFoundError as error:
+                if attempt_index == 0:
+                    raise
+                raise NotFoundError(
+                    error.code,
+                    f"trade_id {trade_id!r} is no longer pending. If its trade_date has expired, "
+                    "it has settled or been cancelled, and the statement shows which",
+                ) from error
             if details.status == "settled":
                 return details
             if details.status == "cancelled":
