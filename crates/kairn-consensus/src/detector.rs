@@ -10,7 +10,7 @@ use kairn_coordinator::rejoin::Ballot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::config::ConsensusTuning;
+use crate::{config::ConsensusTuning, log::LogStore, transport::VOTE_TIMEOUT};
 
 /// The election timeout is this multiple of the longest recent delay, and at most this multiple of
 /// its configured value.
@@ -24,6 +24,13 @@ const LEADERLESS_TIMEOUT_COUNT: u32 = 6;
 const LEASE_RENEWAL_DELAY: Duration = Duration::from_millis(200);
 /// The error of converting a time from openraft's clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1);
+
+/// When Raft began to store its vote, and when that was durable. It handles no message in between.
+#[derive(Clone, Copy)]
+pub(crate) struct VoteWrite {
+    pub start: Instant,
+    pub end: Instant,
+}
 
 pub(crate) struct FailureDetector {
     base_timeout: Duration,
@@ -95,6 +102,20 @@ impl FailureDetector {
             [end.0, contact.0] == [ballot; 2] && contact.1 > end.1 + LEASE_RENEWAL_DELAY
         });
         is_heard_again && !self.is_leader_suspected()
+    }
+
+    /// Returns whether the election for which `log` last stored a vote may still be waiting for disks
+    /// that are as slow. This replica then neither requests nor grants a pre-vote, so a majority that
+    /// needs it starts no other election, and one that does not need it is unaffected.
+    pub fn is_slow_election_pending(&self, log: &LogStore) -> bool {
+        let Some(VoteWrite { start, end }) = *log.last_vote_write.lock() else { return false };
+        let duration = end - start;
+        // A shorter write fits in the election timeout, and a longer one outlasted the vote call.
+        let is_slow = (self.base_timeout / 4..VOTE_TIMEOUT).contains(&duration);
+        // A new leader reports a majority for a moment before any follower has acknowledged it.
+        let contact = self.state.lock().leader_contact;
+        let has_leader = contact.is_some_and(|(_, time)| time > end + self.get_freshness_limit());
+        is_slow && !has_leader && end.elapsed() < VOTE_TIMEOUT.min(duration * DELAY_FACTOR)
     }
 
     /// Records a silence after which the leader was still alive, or a stall of this process.

@@ -33,6 +33,7 @@ use crate::{
     codec::PayloadCodec,
     detector::FailureDetector,
     learner_check::LearnerCheck,
+    log::LogStore,
     output::SnapshotPoint,
     raft_types::*,
     reports::Reports,
@@ -64,6 +65,7 @@ fn start_append_call(
 pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub detector: Arc<FailureDetector>,
+    pub log: LogStore,
     pub campaign_limit: Arc<CampaignLimit>,
     pub learner_check: LearnerCheck,
     pub reports: Arc<Reports>,
@@ -249,6 +251,9 @@ impl RaftNetworkV2<Types> for Link {
     ) -> RpcResult<VoteResponse<Types>> {
         if !self.network.campaign_limit.allows_pre_vote(get_ballot(&request.vote).term) {
             return Err(to_rpc_error(Status::cancelled("another candidate campaigned first")));
+        }
+        if self.network.detector.is_slow_election_pending(&self.network.log) {
+            return Err(to_rpc_error(Status::cancelled("an election is waiting for slow disks")));
         }
         self.call_control(ControlMethod::PreVote, &request).await
     }

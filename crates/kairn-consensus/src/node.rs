@@ -98,6 +98,7 @@ impl Node {
             transport: self.transport.clone(),
             detector: self.detector.clone(),
             reports: self.reports.clone(),
+            log: self.log.clone(),
             campaign_limit: self.campaign_limit.clone(),
             learner_check: self.create_learner_check(),
         };

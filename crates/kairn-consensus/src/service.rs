@@ -285,11 +285,15 @@ impl raft_server::Raft for Service {
             if call.node.detector.is_lease_renewed(own_ballot) {
                 return Ok(VoteResponse::new(to_raft_vote(own_ballot, true), None, false));
             }
-            let response = raft.pre_vote(request).await;
-            if response.as_ref().is_ok_and(|response| response.vote_granted) {
-                call.node.granted_pre_vote.record_grant(term);
-            }
-            response
+            // Raft answers after a vote write that is in progress, so the check must follow the call.
+            raft.pre_vote(request).await.map(|mut response| {
+                response.vote_granted &=
+                    !call.node.detector.is_slow_election_pending(&call.node.log);
+                if response.vote_granted {
+                    call.node.granted_pre_vote.record_grant(term);
+                }
+                response
+            })
         })
         .await
     }

@@ -45,6 +45,8 @@ pub(crate) type Client = RaftClient<InterceptedService<Channel, EncodedVector>>;
 
 /// The timeout of a call that involves at most a commit.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout of a vote request, which is answered only once the vote is durable.
+pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time without progress in the transfer of a page of entries.
 pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -174,7 +176,9 @@ impl Transport {
                 ControlMethod::GetFloors => client.get_floors(envelope).await,
             }
         };
-        self.call(peer, ConnectionKind::Control, CALL_TIMEOUT, send_request).await?.decode_header()
+        let timeout =
+            if matches!(method, ControlMethod::Vote) { VOTE_TIMEOUT } else { CALL_TIMEOUT };
+        self.call(peer, ConnectionKind::Control, timeout, send_request).await?.decode_header()
     }
 }
 

@@ -10,9 +10,10 @@ use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
+use tokio::time::Instant;
 
 use super::LogStore;
-use crate::{entry::PAGE_BYTES, raft_types::*};
+use crate::{detector::VoteWrite, entry::PAGE_BYTES, raft_types::*};
 
 impl RaftLogReader<Types> for LogStore {
     /// Returns entries without their payloads. openraft calls this, with no bound in bytes, to find
@@ -63,7 +64,10 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        Self::save_vote(self, get_ballot(vote), vote.committed).await
+        let start = Instant::now();
+        Self::save_vote(self, get_ballot(vote), vote.committed).await?;
+        *self.last_vote_write.lock() = Some(VoteWrite { start, end: Instant::now() });
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -26,6 +26,7 @@ pub(crate) use self::{
 };
 use crate::{
     config::ConsensusConfig,
+    detector::VoteWrite,
     entry::{Entry, get_next_index},
     error::FatalError,
     lifecycle::Lifecycle,
@@ -52,6 +53,7 @@ pub(crate) struct LogStore {
     has_abandoned_log: bool,
     /// Whether the process started with the operator's permission to lose a majority.
     pub is_lost_majority_allowed: bool,
+    pub last_vote_write: Arc<Mutex<Option<VoteWrite>>>,
     /// An injected fault: the time added to each sync.
     pub sync_delay: watch::Sender<std::time::Duration>,
 }
@@ -83,6 +85,7 @@ impl LogStore {
             cache_bytes: config.tuning.log_cache_bytes,
             has_abandoned_log: disk.metadata.has_abandoned_log(),
             is_lost_majority_allowed: disk.is_lost_majority_allowed,
+            last_vote_write: Arc::default(),
             sync_delay: watch::Sender::default(),
         };
         let writer =

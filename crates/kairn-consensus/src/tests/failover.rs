@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::cluster::*;
 
 /// Returns the time until a replica other than `old_leader` commits.
-async fn measure_failover(cluster: &mut Cluster, old_leader: u64) -> Duration {
+pub async fn measure_failover(cluster: &mut Cluster, old_leader: u64) -> Duration {
     let start = Instant::now();
     wait_until("another replica leads", || {
         cluster.find_leader().is_some_and(|id| id != old_leader)

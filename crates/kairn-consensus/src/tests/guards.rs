@@ -333,6 +333,7 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
         payload_codec: None,
         transport: Arc::new(create_transport(&cluster, SENDER)),
         detector: Arc::new(crate::detector::FailureDetector::new(&Default::default())),
+        log: cluster.get_consensus(cluster.list_running()[0]).node.log.clone(),
         campaign_limit: Arc::default(),
     };
     let mut link = network.new_client(FOLLOWER, &openraft::EmptyNode {}).await;

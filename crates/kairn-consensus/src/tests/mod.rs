@@ -6,6 +6,7 @@ mod guards;
 mod random_faults;
 mod rejoin;
 mod replication;
+mod slow_disks;
 mod slow_links;
 mod snapshots;
 mod stalled_leaders;

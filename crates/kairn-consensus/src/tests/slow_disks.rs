@@ -1,0 +1,109 @@
+//! Elections while a vote takes longer than an election timeout to store. The durations here are
+//! simulated, so they do not depend on the machine.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::{cluster::*, failover::measure_failover};
+
+fn set_sync_delays(cluster: &Cluster, ids: &[u64], delay_ms: u64) {
+    for &id in ids {
+        cluster.get_consensus(id).set_sync_delay(Duration::from_millis(delay_ms));
+    }
+}
+
+/// Stops the leader of a new cluster, after it has slowed the followers whose bit is in `slow_mask`.
+async fn fail_leader(
+    voter_count: u64,
+    slow_mask: u32,
+    delay_ms: u64,
+    is_killed: bool,
+) -> (Cluster, u64) {
+    let mut cluster = Cluster::launch(voter_count).await;
+    let leader = cluster.wait_for_leader().await;
+    for (index, id) in cluster.list_followers(leader).into_iter().enumerate() {
+        set_sync_delays(&cluster, &[id], delay_ms * u64::from(slow_mask >> index & 1));
+    }
+    if is_killed {
+        cluster.kill(leader).await;
+    } else {
+        cluster.set_isolated(leader, true);
+    }
+    (cluster, leader)
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_majority_elects_and_keeps_a_leader() {
+    for (voter_count, slow_mask) in [(3, 1), (3, 2), (3, 3), (5, 3), (5, 12), (5, 7), (5, 15)] {
+        for (delay_ms, is_killed) in [(600, true), (1000, false), (1400, true), (2400, false)] {
+            let case = format!("{voter_count} voters, slow_mask {slow_mask}, {delay_ms} ms");
+            let (mut cluster, _) = fail_leader(voter_count, slow_mask, delay_ms, is_killed).await;
+            let write = async {
+                while !cluster.try_write(4 * delay_ms).await {
+                    sleep_ms(10).await;
+                }
+            };
+            let result = timeout(Duration::from_millis(10 * delay_ms), write).await;
+            assert!(result.is_ok(), "no commit with {case}");
+            let status = cluster.get_status(cluster.wait_for_leader().await);
+            for _ in 0..5 {
+                assert!(cluster.try_write(2 * delay_ms).await, "{case}");
+            }
+            assert_eq!(cluster.get_status(cluster.wait_for_leader().await), status, "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_minority_does_not_delay_failover() {
+    for slow_mask in [1, 2, 4, 8] {
+        for (is_killed, limit_ms) in [(true, 300), (false, 1000)] {
+            let (mut cluster, leader) = fail_leader(5, slow_mask, 3000, is_killed).await;
+            let duration = measure_failover(&mut cluster, leader).await;
+            println!("slow_mask {slow_mask}, is_killed {is_killed}: {duration:?}");
+            assert!(duration < Duration::from_millis(limit_ms), "{duration:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_election_does_not_delay_the_next_failover() {
+    let (mut cluster, _) = fail_leader(5, 15, 2800, true).await;
+    sleep_ms(25_000).await;
+    set_sync_delays(&cluster, &cluster.list_running(), 0);
+    let leader = cluster.wait_for_leader().await;
+    cluster.kill(leader).await;
+    let duration = measure_failover(&mut cluster, leader).await;
+    assert!(duration < Duration::from_millis(300), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn elects_within_two_seconds_after_a_long_partition() {
+    for delay_ms in [0, 2800] {
+        let (mut cluster, leader) = fail_leader(3, 3, delay_ms, true).await;
+        let followers = cluster.list_running();
+        cluster.set_isolated(followers[0], true);
+        sleep_ms(300_000).await;
+        set_sync_delays(&cluster, &followers, 0);
+        cluster.network.heal();
+        let duration = measure_failover(&mut cluster, leader).await;
+        println!("partition, {delay_ms} ms: {duration:?}");
+        assert!(duration < Duration::from_secs(2), "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn elects_within_two_seconds_after_a_disk_stall() {
+    for slow_mask in [1, 2, 3] {
+        for stall_ms in [3000, 9000, 11_000, 60_000] {
+            let (mut cluster, leader) = fail_leader(3, slow_mask, stall_ms, true).await;
+            sleep_ms(500).await;
+            set_sync_delays(&cluster, &cluster.list_running(), 0);
+            sleep_ms(stall_ms - 500).await;
+            let duration = measure_failover(&mut cluster, leader).await;
+            println!("slow_mask {slow_mask}, stall of {stall_ms} ms: {duration:?}");
+            assert!(duration < Duration::from_secs(2), "{duration:?}");
+        }
+    }
+}
