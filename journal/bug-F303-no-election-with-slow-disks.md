@@ -25,5 +25,9 @@ replica's delay, at most 10 s. With writes of 2.8 s and a partition of 2 s durin
 **Limits.** A vote write of 10 s or more still outlasts the vote call. With writes of 2.8 s on three of five replicas, one run elected a second leader before the first had committed,
 probably because the appends timed out and the watchdog handed over. Its first commit took 48 s.
 
-**Tests.** `tests::slow_disks` in kairn-consensus. `slow_majority_elects_and_keeps_a_leader` and `slow_election_does_not_delay_the_next_failover` fail without the fix. The other three
+**Rejoin.** The same model found that a restarted replica of five never rejoined while another was dead and a third took 1.2 s a sync. The leader answers `GetFloors` after a commit, and that
+call also timed out after 1 s. Its timeout is now 6 s, so a request that a partition drops is repeated up to 5 s later than before. The test is
+`replica_rejoins_while_each_commit_waits_for_a_slow_disk`.
+
+**Tests.** `tests::slow_disks` in kairn-consensus. `slow_majority_elects_and_keeps_a_leader` and `slow_election_does_not_delay_the_next_failover` fail without the fix. Three others
 check that a slow minority, a long partition and a disk stall delay no election.

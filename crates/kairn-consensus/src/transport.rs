@@ -176,8 +176,12 @@ impl Transport {
                 ControlMethod::GetFloors => client.get_floors(envelope).await,
             }
         };
-        let timeout =
-            if matches!(method, ControlMethod::Vote) { VOTE_TIMEOUT } else { CALL_TIMEOUT };
+        let timeout = match method {
+            ControlMethod::Vote => VOTE_TIMEOUT,
+            // The leader commits an entry, which can wait for a follower's current sync and then its own.
+            ControlMethod::GetFloors => 2 * PAGE_TIMEOUT,
+            _ => CALL_TIMEOUT,
+        };
         self.call(peer, ConnectionKind::Control, timeout, send_request).await?.decode_header()
     }
 }

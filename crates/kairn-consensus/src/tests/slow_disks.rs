@@ -107,3 +107,17 @@ async fn elects_within_two_seconds_after_a_disk_stall() {
         }
     }
 }
+
+/// With one replica dead and one restarting, only a commit by the other three gives floors.
+#[tokio::test(start_paused = true)]
+async fn replica_rejoins_while_each_commit_waits_for_a_slow_disk() {
+    for delay_ms in [1200, 2400] {
+        let mut cluster = Cluster::launch(5).await;
+        let followers = cluster.list_followers(cluster.wait_for_leader().await);
+        set_sync_delays(&cluster, &followers[2..3], delay_ms);
+        cluster.kill(followers[0]).await;
+        cluster.kill(followers[1]).await;
+        cluster.start(followers[1]).await;
+        wait_until("the replica rejoins", || cluster.get_status(followers[1]).is_rejoined).await;
+    }
+}
