@@ -145,15 +145,20 @@ pub struct LogTail {
 }
 
 impl LogTail {
-    /// Returns the tail only if the replica may lose a majority, and `config.lost_replicas` leaves none of
-    /// the log's voters, even with its learners. Only the ledger's replicas can then elect a leader.
+    /// Returns the tail only if `config.lost_replicas` leaves no majority of the log's voters, even with its
+    /// learners. Only the ledger's replicas can then elect a leader. A replica without the permission to lose a
+    /// majority must report them too, or a peer with the permission would accept the loss alone.
     pub fn open_without_majority(
         environment: &Environment,
         config: &ConsensusConfig,
         snapshot: Option<&ApplyPoint>,
     ) -> Result<Option<Self>, StorageError> {
+        // This spares an ordinary start with a lost minority a second scan of the log.
+        let genesis_voters = std::slice::from_ref(&config.genesis_voters);
+        let voter_sets = snapshot.map_or(genesis_voters, |point| &point.membership.voter_sets);
         if config.lost_replicas.is_empty()
-            || !is_lost_majority_allowed(&*environment.file_system, &config.directory)?
+            || (has_remaining_majority(voter_sets, &config.lost_replicas)
+                && !is_lost_majority_allowed(&*environment.file_system, &config.directory)?)
         {
             return Ok(None);
         }

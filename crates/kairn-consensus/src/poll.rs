@@ -43,6 +43,7 @@ pub(crate) fn build_report(node: &Node) -> Report {
             || time_ms >= node.config.bootstrap_deadline_ms,
         is_active_leader: status.role == Role::Leader && status.has_majority,
         is_lost_majority_allowed: node.log.is_lost_majority_allowed && !status.is_rejoined,
+        lost_replicas: node.config.lost_replicas.clone(),
         ledger_replicas: RestoredReplicas::find_ids(
             node.config.restored_replicas.as_ref(),
             last_log_id,
@@ -66,6 +67,7 @@ pub(crate) fn answer_poll(
         learners: report.learners.iter().map(|id| id.0).collect(),
         is_lost_majority_allowed: report.is_lost_majority_allowed,
         ledger_replicas: report.ledger_replicas.iter().map(|id| id.0).collect(),
+        lost_replicas: report.lost_replicas.iter().map(|id| id.0).collect(),
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
@@ -93,7 +95,9 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let learners = reply.learners.into_iter().map(ReplicaId).collect();
     let is_lost_majority_allowed = reply.is_lost_majority_allowed;
     let ledger_replicas = reply.ledger_replicas.into_iter().map(ReplicaId).collect();
-    let report = Report { learners, is_lost_majority_allowed, ledger_replicas, ..report };
+    let lost_replicas = reply.lost_replicas.into_iter().map(ReplicaId).collect();
+    let report =
+        Report { learners, is_lost_majority_allowed, lost_replicas, ledger_replicas, ..report };
     Ok((report, !reply.is_caller_unverified))
 }
 

@@ -91,6 +91,9 @@ pub struct Report {
     /// The replica has the permission to lose a majority, and has not rejoined. It travels like `learners`.
     #[serde(skip)]
     pub is_lost_majority_allowed: bool,
+    /// The replica's [`RejoinConfig::lost_replicas`]. They travel like `learners`.
+    #[serde(skip)]
+    pub lost_replicas: BTreeSet<ReplicaId>,
     /// The ledger's replicas as of `last_log_id`, or none if they are unknown. They travel like `learners`.
     #[serde(skip)]
     pub ledger_replicas: BTreeSet<ReplicaId>,
@@ -190,7 +193,7 @@ pub enum Blocker {
          every remaining replica"
     )]
     UnpromotedLearners(Vec<u64>),
-    #[error("waiting until replicas {0:?} accept the loss too")]
+    #[error("waiting until replicas {0:?} accept the loss too, with the same lost_replicas")]
     MissingPermissions(Vec<u64>),
     #[error(
         "this replica's log continues with it as the only voter, but the log of replica {0} has more \
@@ -397,7 +400,7 @@ impl Rejoin {
             // sharing a log id with a new entry.
             let epoch = allowed_epoch.ok_or(blocker)?.max(compute_epoch(vote.term) + 1);
             if let Some(voters) = &promoted_voters {
-                self.check_permissions(voters, peer_reports)?;
+                self.check_permissions(voters, voter_sets, peer_reports)?;
             }
             vote = Ballot::from_epoch(epoch);
             self.has_accepted_loss = true;
@@ -413,14 +416,19 @@ impl Rejoin {
 
     /// Fails unless every other remaining replica of `voters` may accept the loss. A promotion needs all of
     /// them, and until it is certain, a vote in a new epoch would only block the return of a lost voter.
+    /// A peer that does not list a lost replica of `voters` or `voter_sets` still waits for its report.
     fn check_permissions(
         &self,
         voters: &BTreeSet<ReplicaId>,
+        voter_sets: &[BTreeSet<ReplicaId>],
         peer_reports: &BTreeMap<ReplicaId, Report>,
     ) -> Result<(), Blocker> {
+        let members: BTreeSet<_> = voter_sets.iter().flatten().chain(voters).copied().collect();
+        let lost_members = &members & &self.config.lost_replicas;
+        let may_accept_loss =
+            |it: &Report| it.is_lost_majority_allowed && lost_members.is_subset(&it.lost_replicas);
         let lacks_permission = |id: &&ReplicaId| {
-            **id != self.config.replica_id
-                && peer_reports.get(id).is_none_or(|report| !report.is_lost_majority_allowed)
+            **id != self.config.replica_id && !peer_reports.get(id).is_some_and(may_accept_loss)
         };
         let remaining = voters.difference(&self.config.lost_replicas);
         let ids: Vec<_> = remaining.filter(lacks_permission).map(|id| id.0).collect();

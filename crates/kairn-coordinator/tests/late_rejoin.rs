@@ -17,6 +17,7 @@ fn late_replica_joins_the_epoch_that_its_peers_have_begun() {
         learners: Default::default(),
         ledger_replicas: Default::default(),
         is_lost_majority_allowed: false,
+        lost_replicas: Default::default(),
         has_lost_disk: true,
         has_abandoned_log: true,
         is_active_leader: false,

@@ -752,6 +752,31 @@ async fn lost_voters_can_return_until_every_remaining_replica_has_the_permission
 }
 
 #[tokio::test(start_paused = true)]
+async fn promotion_waits_until_every_remaining_replica_lists_the_lost_voter() {
+    for (ids, does_voter_return) in [([2, 3], true), ([3, 2], true), ([2, 3], false)] {
+        let (mut cluster, _) = lose_half_of_voters(&ids).await;
+        // Replica 9 is in no membership, so the other list need not have it.
+        cluster.get_replica(ids[0]).config.lost_replicas = to_replica_ids([1, 9]);
+        cluster.get_replica(ids[1]).config.lost_replicas.clear();
+        ids.iter().for_each(|&id| cluster.allow_lost_majority(id));
+        cluster.start_all(ids).await;
+        cluster.check_no_commit().await;
+        if does_voter_return {
+            cluster.kill(ids[0]).await;
+            cluster.get_replica(ids[0]).config.lost_replicas.clear();
+            cluster.start_all([1, ids[0]]).await;
+        } else {
+            cluster.kill(ids[1]).await;
+            cluster.get_replica(ids[1]).config.lost_replicas = to_replica_ids([1]);
+            cluster.start(ids[1]).await;
+        }
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        assert_eq!(compute_epoch(cluster.get_status(2).term) == 0, does_voter_return);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_promotes_no_learner_if_the_voters_suffice_or_no_majority_remains() {
     for (ids, has_majority) in [(&[1, 2][..], true), (&[3, 4], false)] {
         let (mut cluster, backup) = back_up_with_learners(3, 5).await;

@@ -604,6 +604,7 @@ impl Cluster {
                 replica.get_last_log_id(),
             ),
             is_lost_majority_allowed: replica.is_lost_majority_allowed,
+            lost_replicas: self.list_lost_replicas(),
             is_active_leader: matches!(replica.role, Role::Leader(_))
                 && supporters.count() > self.replicas.len() / 2,
         }
