@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import time
 from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
@@ -15,10 +16,19 @@ from kairn.transport import iterate_attempts
 
 MEMBER, FIRST, SECOND, BLOCKER = "KAAADEFF", "KAABDEFF", "KAACDEFF", "KAADDEFF"
 LONG_TIMEOUT_MS = 3_600_000
+DAY_SECONDS = 86_400
+MIN_SECONDS_BEFORE_MIDNIGHT = 240
 
 
 def wait_until(condition):
     assert any(condition() for _ in iterate_attempts(120))
+
+
+def choose_batch_interval_ms():
+    """Return a long interval whose closes stay on today's date, because midnight resets the daily limit."""
+    while (remaining := DAY_SECONDS - time.time() % DAY_SECONDS) < MIN_SECONDS_BEFORE_MIDNIGHT:
+        time.sleep(1)
+    return min(LONG_TIMEOUT_MS, int(remaining * 1000 / 2))
 
 
 class Scenario:
@@ -64,6 +74,7 @@ class Scenario:
 
 @contextmanager
 def start_scenario(create_cluster, create_trade, balance, funding_settings):
+    interval_ms = choose_batch_interval_ms()
     cluster = create_cluster(member_count=4)
     path = cluster.get_config_path(MEMBER)
     config, _, api = path.read_text().partition("[api]")
@@ -73,9 +84,7 @@ def start_scenario(create_cluster, create_trade, balance, funding_settings):
         clients = {
             bic: stack.enter_context(cluster.connect_member(bic)) for bic in (MEMBER, FIRST, SECOND)
         }
-        options = [
-            f"--{name}-ms={LONG_TIMEOUT_MS}" for name in ("funding-timeout", "batch-interval")
-        ]
+        options = [f"--funding-timeout-ms={LONG_TIMEOUT_MS}", f"--batch-interval-ms={interval_ms}"]
         cluster.run_command("operator", "parameters", *options)
         cluster.run_command("operator", "schedule")
         scenario = Scenario(cluster, clients, create_trade)
