@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::future::select_ok;
+use futures::{StreamExt, stream::FuturesUnordered};
 use kairn_client::{Client, ClientError, Directory, DirectoryCache};
 use kairn_member::api::types::{U64, U128};
 use kairn_protocol::{
@@ -140,18 +140,27 @@ async fn read_two_pages(
     retry_duration: Duration,
 ) -> anyhow::Result<[MovementPage; 2]> {
     let replicas = client.list_replicas();
-    let reads = replicas.iter().map(|replica| {
-        Box::pin(async move {
-            read_page(&client.with_replica(replica.id), after_index, retry_duration).await
-        })
+    let reads = replicas.iter().map(|replica| async move {
+        read_page(&client.with_replica(replica.id), after_index, retry_duration).await
     });
-    let (first, other_reads) = select_ok(reads).await?;
-    if replicas.len() == 1 {
-        return Ok([first.clone(), first]);
+    let (mut reads, mut first, mut errors) = (FuturesUnordered::from_iter(reads), None, Vec::new());
+    while let Some(result) = reads.next().await {
+        match (result, first.take()) {
+            (Ok(page), Some(first)) => return Ok([first, page]),
+            (Ok(page), None) if replicas.len() == 1 => return Ok([page.clone(), page]),
+            (Ok(page), None) => first = Some(page),
+            (Err(error), page) => {
+                first = page;
+                errors.push(error);
+            }
+        }
     }
-    let message = "only one replica answers";
-    ensure!(!other_reads.is_empty(), message);
-    Ok([first, select_ok(other_reads).await.context(message)?.0])
+    // A refusal names the cause, and a replica that is down does not.
+    let is_unavailable = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. }))
+    };
+    let error = errors.into_iter().min_by_key(is_unavailable).context("there is no replica")?;
+    Err(if first.is_some() { error.context("only one replica answers") } else { error })
 }
 
 /// An issuer pays against a redemption, so two replicas must give the same page.
