@@ -1,6 +1,6 @@
 # F288: a delayed revocation takes a later increase of the standing cap
 
-Status: fixed
+Status: open
 
 **Found by** a model that read the order of requests against the guarantees.
 
@@ -8,8 +8,7 @@ Status: fixed
 
 **Cause.** `Change::list_for_command` (`kairn-member/src/request_order.rs`) did not record an increase, so nothing could supersede a revocation.
 
-**Fix.** An increase by the back office supersedes the revocations of its asset that began before it, as a release supersedes a hold. Increases still commute with each other. Automatic funding takes no part in this order, so it never blocks a revocation.
+**What failed.** An increase was made to supersede the revocations that began before it, as a release supersedes a hold. That was undone, because it caused [F313](bug-F313-rejected-increase-supersedes-revocation.md): the refused revocation left the whole earlier cap in place,
+and the member was debited under it. This bug only makes trades wait. A right fix revokes the earlier cap and keeps the later increase, which needs a new ledger command.
 
-**Cost.** A revocation that races with an increase from another program of the member can get 409 `superseded`, and must be repeated.
-
-**Test.** `delayed_command_or_funding_setting_is_superseded_by_a_later_one` (kairn-member), its last case.
+**Test.** `delayed_revocation_leaves_a_later_increase` (kairn-member).

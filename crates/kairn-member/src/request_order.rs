@@ -145,7 +145,9 @@ impl Change {
     pub fn list_for_command(command: &Command) -> Vec<Self> {
         match command {
             Command::Authorise(increments) => {
-                increments.iter().map(|it| Self::new(Subject::StandingCap(it.asset), 1)).collect()
+                let changes =
+                    increments.iter().map(|it| Self::new(Subject::StandingCap(it.asset), 1));
+                changes.map(|change| Self { is_superseding: false, ..change }).collect()
             }
             Command::Revoke { asset } => vec![Self::new(Subject::StandingCap(*asset), 0)],
             &Command::SetCounterpartyHold { counterparty, is_held } => {
