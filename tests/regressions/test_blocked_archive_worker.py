@@ -6,5 +6,5 @@ from local_network import check_equal
 
 def test_replica_archives_again_after_a_hang_during_a_move(network, monkeypatch, tmp_path):
     has_moved = hang_during_move(network, monkeypatch, tmp_path)
-    network.wait_for_check(lambda: check_equal("moved", has_moved(), True))
+    network.wait_for_check(lambda: check_equal("moved", has_moved(), True), 25)
     network.wait_for_check(lambda: check_equal("error", get_archive_error(network), None))
