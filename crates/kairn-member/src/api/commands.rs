@@ -7,7 +7,10 @@ use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, NodeEpoch,
     RULES_5, Receipt, Rejection, RequestKey, TradeId, encode,
 };
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout, timeout_at},
+};
 
 use super::{
     ApiState,
@@ -53,14 +56,26 @@ pub(super) async fn execute_command(
     let key = key.ok_or_else(|| ApiError::invalid("the Idempotency-Key header is required"))?;
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
+    let deadline = Instant::now() + NETWORK_TIMEOUT;
     let receipt =
-        timeout(NETWORK_TIMEOUT, execute_request(&state, &node, (key, start), &request)).await;
+        timeout_at(deadline, execute_request(&state, &node, (key, start), &request)).await;
     let receipt = receipt.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
     })??;
     wait_for_own_commands(&node).await;
     if let CommandRequest::Withdraw { asset, .. } = request {
-        let projected_shortfall = find_shortfall(&state, &node, asset).await;
+        // Any other code could make the caller withdraw again with a new key.
+        let shortfall_unknown = || {
+            ApiError::outcome_unknown(
+                "the withdrawal has applied, but its projected_shortfall is not known yet; repeat \
+                 the request with the same Idempotency-Key",
+            )
+        };
+        // `wait_for_own_commands` also returns if the books lag, or if a key rotation stops `node`.
+        let node = timeout_at(deadline, state.wait_for_current_node()).await;
+        let node = node.map_err(|_| shortfall_unknown())?;
+        let projected_shortfall =
+            find_shortfall(&state, &node, asset).await.map_err(|_| shortfall_unknown())?;
         return Ok(Json(CommandResult { projected_shortfall, ..Default::default() }));
     }
     Ok(Json(match receipt {

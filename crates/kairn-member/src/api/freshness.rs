@@ -10,6 +10,20 @@ use crate::MemberNode;
 /// How long a response waits for the books.
 pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Returns `None` after `duration`, or once `node` has stopped. A key rotation stops it, and its books
+/// then no longer advance.
+pub(super) async fn wait_while_running<T>(
+    node: &MemberNode,
+    duration: Duration,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        result = timeout(duration, future) => result.ok(),
+        _ = node.wait_for_failure() => None,
+    }
+}
+
 /// Lets the books catch up, so that the caller's next read shows the effect of its commands. If they
 /// do not in time, reads fail until they have.
 pub(super) async fn wait_for_own_commands(node: &MemberNode) {

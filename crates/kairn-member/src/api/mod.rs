@@ -12,6 +12,8 @@ mod error;
 mod events;
 mod expired_trades;
 mod freshness;
+#[cfg(test)]
+mod freshness_tests;
 mod id_holds;
 mod instruction_commands;
 mod instructions;

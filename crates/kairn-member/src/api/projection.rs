@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 
 use super::{
     ApiState,
-    error::{ApiResult, Query},
+    error::{ApiError, ApiResult, Query},
     names::{Names, find_withholding},
     shortfalls::read_shortfalls,
     types::{I128, LimitKind, LimitView, ProjectedAsset, Projection, U64, U128},
@@ -291,11 +291,11 @@ pub(super) async fn find_shortfall(
     state: &ApiState,
     node: &MemberNode,
     name: String,
-) -> Option<U128> {
-    let asset =
-        state.convert(node, name, |names, name: &String| names.find_asset(name)).await.ok()??;
-    let shortfall = read_exposures(state, node).await.0.assets.get(&asset)?.compute_shortfall();
-    (shortfall > 0).then_some(U128(shortfall))
+) -> Result<Option<U128>, ApiError> {
+    let asset = state.convert(node, name, |names, name: &String| names.find_asset(name)).await?;
+    let (exposures, _) = read_exposures(state, node).await;
+    let exposure = asset.and_then(|asset| exposures.assets.get(&asset));
+    Ok(exposure.map(Exposure::compute_shortfall).filter(|shortfall| *shortfall > 0).map(U128))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -7,7 +7,7 @@ use kairn_protocol::{MemberId, RULES_5, TradeDate, TradeId, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 
-use super::{error::ApiError, state::NETWORK_TIMEOUT};
+use super::{error::ApiError, freshness::wait_while_running, state::NETWORK_TIMEOUT};
 use crate::{
     Books, MemberNode, NewTrade,
     outbox::{RowId, withdraw_rows},
@@ -119,9 +119,10 @@ pub(super) fn collect_queued_subjects(selection: &Selection) -> FxHashSet<TradeS
 
 /// Waits until the books have each trade that is accepted now.
 pub(super) async fn wait_for_accepted_trades(node: &MemberNode) -> Result<(), ApiError> {
-    let caught_up = timeout(NETWORK_TIMEOUT, node.context().wait_for_log_end()).await;
+    let caught_up =
+        wait_while_running(node, NETWORK_TIMEOUT, node.context().wait_for_log_end()).await;
     caught_up
-        .map_err(|_| ApiError::unavailable("the member node is reading its event stream"))??;
+        .ok_or_else(|| ApiError::unavailable("the member node is reading its event stream"))??;
     Ok(())
 }
 

@@ -45,7 +45,7 @@ async fn count_waits(node: &MemberNode, request: impl Future) -> usize {
 }
 
 /// Returns the buyer with one trade, which stays pending because the seller has no node.
-async fn start_buyer() -> (Fixture, MemberNode, std::sync::Arc<ApiState>, NewTrade) {
+pub(super) async fn start_buyer() -> (Fixture, MemberNode, std::sync::Arc<ApiState>, NewTrade) {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let node = fixture.start_node(BUYER).await;
     submit_trades(&node, 0..1).await;

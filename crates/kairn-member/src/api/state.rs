@@ -11,9 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
-    error::ApiError, freshness::are_books_readable, names::Names, padded_ids::PaddedIds,
-    projection::Exposures, responses::ResponseLimit, shared_scan::SharedScan,
-    shortfalls::ShortfallCache, types::NetworkState,
+    error::ApiError,
+    freshness::{are_books_readable, wait_while_running},
+    names::Names,
+    padded_ids::PaddedIds,
+    projection::Exposures,
+    responses::ResponseLimit,
+    shared_scan::SharedScan,
+    shortfalls::ShortfallCache,
+    types::NetworkState,
 };
 use crate::{
     FundingPolicy, MemberError, MemberNode,
@@ -24,6 +30,7 @@ use crate::{
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The most memory that the submissions in progress use together.
 const SUBMISSION_BUDGET_BYTES: usize = 640 << 20;
 const MAX_READ_RESPONSES: usize = 32;
@@ -129,9 +136,18 @@ impl ApiState {
         node.is_ready().then_some(()).ok_or_else(not_current)?;
         let log_index = node.client().with_timeout(PROBE_TIMEOUT).get_identity().await?.log_index;
         let caught_up = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
-        let result = tokio::time::timeout(NETWORK_TIMEOUT, caught_up).await;
-        result.map_err(|_| not_current())?;
+        wait_while_running(&node, NETWORK_TIMEOUT, caught_up).await.ok_or_else(not_current)?;
         Ok(node)
+    }
+
+    /// Repeats [`Self::get_current_node`] until it succeeds, also across a key rotation.
+    pub(super) async fn wait_for_current_node(&self) -> MemberNode {
+        loop {
+            match self.get_current_node().await {
+                Ok(node) => return node,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
     }
 
     /// Runs `convert` on another thread. If it meets a member or an asset that the cached directory

@@ -20,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     ApiState,
     error::{ApiError, Query},
+    freshness::wait_while_running,
     state::NETWORK_TIMEOUT,
     types::DailyStatement,
 };
@@ -132,7 +133,7 @@ pub(super) async fn wait_for_archive(node: &MemberNode, timeout: std::time::Dura
     let settled_batch = node.context().books.read().await.settled_batch();
     let mut archived_batch = node.context().archived_batch.subscribe();
     let is_archived = archived_batch.wait_for(|batch_id| *batch_id >= settled_batch);
-    tokio::time::timeout(timeout, is_archived).await.is_ok()
+    wait_while_running(node, timeout, is_archived).await.is_some()
 }
 
 /// Runs `read` on another thread, on the batches that are on disk now.

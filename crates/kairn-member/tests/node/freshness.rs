@@ -18,11 +18,29 @@ async fn read_fails_until_the_books_show_a_confirmed_withdrawal() {
     buyer.api.execute_command(&withdrawal, "first").await.unwrap();
 
     let stall = page_gate.write().await;
-    buyer.api.execute_command(&withdrawal, "second").await.unwrap();
+    let end_stall = async {
+        let error = wait_until(async || buyer.api.get_balances().await.err()).await;
+        assert_eq!(get_error_code(Err::<(), _>(error)), "unavailable");
+        drop(stall);
+    };
+    tokio::join!(buyer.api.execute_command(&withdrawal, "second"), end_stall).0.unwrap();
+    let balances = wait_until(async || buyer.api.get_balances().await.ok()).await;
+    assert_eq!(balances.holdings[0].balance, U64(OPENING_BALANCE - 6));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_fails_until_the_books_show_a_confirmed_authorisation() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, page_gate) = start_buyer(&fixture).await;
+    let authorisation = CommandRequest::Authorise { asset: "EUR".to_owned(), amount: U64(3) };
+    buyer.api.execute_command(&authorisation, "first").await.unwrap();
+
+    let stall = page_gate.write().await;
+    buyer.api.execute_command(&authorisation, "second").await.unwrap();
     assert_eq!(get_error_code(buyer.api.get_balances().await), "unavailable");
     drop(stall);
     let balances = wait_until(async || buyer.api.get_balances().await.ok()).await;
-    assert_eq!(balances.holdings[0].balance, U64(OPENING_BALANCE - 6));
+    assert_eq!(balances.holdings[0].standing_cap, U64(6));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

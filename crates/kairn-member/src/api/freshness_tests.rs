@@ -1,0 +1,108 @@
+//! Checks the requests that wait for books which lag, or whose node stops as in a key rotation.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use axum::{Extension, extract::State, http::HeaderMap, response::IntoResponse};
+use futures::future::join3;
+use kairn_protocol::{BatchId, Command};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    ApiState,
+    commands::{IDEMPOTENCY_KEY_HEADER, execute_command},
+    error::{ApiError, JsonBody},
+    freshness::CATCH_UP_TIMEOUT,
+    queued_trades::wait_for_accepted_trades,
+    scan_tests::start_buyer,
+    state::NETWORK_TIMEOUT,
+    statements::wait_for_archive,
+    types::{CommandRequest, U64, U128},
+};
+use crate::{MemberNode, node_fixture::*};
+
+/// Virtual time, longer than `CATCH_UP_TIMEOUT` and shorter than `NETWORK_TIMEOUT`.
+const LAG_DURATION: Duration = Duration::from_secs(5);
+/// The withdrawal leaves 3 for a pending purchase of 10.
+const WITHDRAWAL_AMOUNT: u64 = OPENING_BALANCE - 3;
+const EXPECTED_SHORTFALL: Option<U128> = Some(U128(7));
+
+/// The network is paused, so a read lock on the books blocks no reader before the next event.
+async fn start_idle_buyer() -> (Fixture, MemberNode, Arc<ApiState>) {
+    let (mut fixture, node, state, _) = start_buyer().await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    sleep(NETWORK_TIMEOUT).await;
+    *state.node.lock() = Some(node.clone());
+    (fixture, node, state)
+}
+
+/// Returns the projected shortfall. Each call has the same idempotency key.
+async fn withdraw_cash(state: &Arc<ApiState>) -> Result<Option<U128>, ApiError> {
+    let mut headers = HeaderMap::new();
+    headers.insert(IDEMPOTENCY_KEY_HEADER, "withdrawal".parse().unwrap());
+    let asset = state.genesis.currency.to_string();
+    let request = JsonBody(CommandRequest::Withdraw { asset, amount: U64(WITHDRAWAL_AMOUNT) });
+    let start = Extension(state.order.start_request(None));
+    Ok(execute_command(State(state.clone()), start, headers, request).await?.projected_shortfall)
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_takes_its_shortfall_from_the_next_node() {
+    check_withdrawal_with_node_replacement(CATCH_UP_TIMEOUT / 2).await;
+    check_withdrawal_with_node_replacement(LAG_DURATION).await;
+}
+
+async fn check_withdrawal_with_node_replacement(stop_delay: Duration) {
+    let (mut fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    let replace_node = async {
+        sleep(stop_delay).await;
+        *state.node.lock() = None;
+        tokio::join!(node.shut_down(), async {
+            node.wait_for_failure().await;
+            drop(books_guard);
+        });
+        let next_node = fixture.start_node(BUYER).await;
+        *state.node.lock() = Some(next_node);
+    };
+    let (result, ()) = tokio::join!(withdraw_cash(&state), replace_node);
+    assert_eq!(result.unwrap(), EXPECTED_SHORTFALL);
+    assert_buyer_books(&state.get_node().unwrap(), WITHDRAWAL_AMOUNT, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_that_the_books_lack_has_an_unknown_outcome_and_applies_once() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    let error = await_bounded(withdraw_cash(&state)).await.unwrap_err();
+    assert!(error.to_string().starts_with("the withdrawal has applied"), "{error}");
+    assert_eq!(error.into_response().status(), 504);
+    drop(books_guard);
+    assert_eq!(withdraw_cash(&state).await.unwrap(), EXPECTED_SHORTFALL);
+    assert_buyer_books(&node, WITHDRAWAL_AMOUNT, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_the_books_and_the_archive_end_when_the_node_stops() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    node.context().archived_batch.send_replace(BatchId(0));
+    let mut archive_wait = pin!(wait_for_archive(&node, NETWORK_TIMEOUT));
+    assert!(timeout(LAG_DURATION, &mut archive_wait).await.is_err());
+    let books_guard = node.context().books.read().await;
+    node.execute_command(create_withdrawal(1), None).await.unwrap();
+    let mut waits =
+        pin!(join3(state.get_current_node(), wait_for_accepted_trades(&node), archive_wait));
+    assert!(timeout(LAG_DURATION, &mut waits).await.is_err());
+    let (results, ()) = tokio::join!(
+        async {
+            let results = timeout(LAG_DURATION, waits).await;
+            drop(books_guard);
+            results
+        },
+        node.shut_down()
+    );
+    let (current_node, accepted_trades, is_archived) = results.expect("a wait outlived the node");
+    for error in [current_node.err().unwrap(), accepted_trades.unwrap_err()] {
+        assert_eq!(error.into_response().status(), 503);
+    }
+    assert!(!is_archived);
+}
