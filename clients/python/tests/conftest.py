@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 import tomllib
 import uuid
 from contextlib import contextmanager
@@ -102,6 +103,18 @@ def buyer(cluster):
 def seller(cluster):
     with cluster.connect_member(SELLER) as client:
         yield client
+
+
+@pytest.fixture
+def long_interval_ms():
+    """A batch interval whose next closes are today, because midnight resets the daily limit.
+
+    In the last minutes of a day, it first waits for the next.
+    """
+    day_seconds, min_remaining_seconds, max_interval_ms = 86_400, 240, 3_600_000
+    while (remaining_seconds := day_seconds - time.time() % day_seconds) < min_remaining_seconds:
+        time.sleep(1)
+    return min(max_interval_ms, int(remaining_seconds * 1000 / 2))
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ BUYER, SELLER, ISIN = "KAAADEFF", "KAABDEFF", "XS0000000017"
 
 
 @pytest.fixture
-def cluster(create_cluster):
+def cluster(create_cluster, long_interval_ms):
     """A paused network, in which the buyer has 1,000 in cash and may pay 5,000 a day."""
     cluster = create_cluster()
     path = cluster.get_config_path(BUYER)
@@ -86,10 +86,10 @@ def suspended_seller_node(cluster):
 
 @pytest.mark.usefixtures("suspended_seller_node")
 def test_frozen_debit_needs_its_own_balance_and_uses_the_daily_limit_once(
-    cluster, buyer, create_trade
+    cluster, buyer, create_trade, long_interval_ms
 ):
     # The seller does not answer its call, which keeps the funding of the batch open.
-    options = ["--funding-timeout-ms=600000", "--batch-interval-ms=600000"]
+    options = ["--funding-timeout-ms=600000", f"--batch-interval-ms={long_interval_ms}"]
     cluster.run_command("operator", "parameters", *options)
     buyer.authorise("EUR", 500, idempotency_key="cap")
     frozen_batch = buyer.submit_trade(create_trade(amount=4900)).batch_id

@@ -3,7 +3,6 @@
 import os
 import random
 import signal
-import time
 from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
@@ -16,19 +15,10 @@ from kairn.transport import iterate_attempts
 
 MEMBER, FIRST, SECOND, BLOCKER = "KAAADEFF", "KAABDEFF", "KAACDEFF", "KAADDEFF"
 LONG_TIMEOUT_MS = 3_600_000
-DAY_SECONDS = 86_400
-MIN_SECONDS_BEFORE_MIDNIGHT = 240
 
 
 def wait_until(condition):
     assert any(condition() for _ in iterate_attempts(120))
-
-
-def choose_batch_interval_ms():
-    """Return a long interval whose closes stay on today's date, because midnight resets the daily limit."""
-    while (remaining := DAY_SECONDS - time.time() % DAY_SECONDS) < MIN_SECONDS_BEFORE_MIDNIGHT:
-        time.sleep(1)
-    return min(LONG_TIMEOUT_MS, int(remaining * 1000 / 2))
 
 
 class Scenario:
@@ -73,8 +63,7 @@ class Scenario:
 
 
 @contextmanager
-def start_scenario(create_cluster, create_trade, balance, funding_settings):
-    interval_ms = choose_batch_interval_ms()
+def start_scenario(create_cluster, create_trade, interval_ms, balance, funding_settings):
     cluster = create_cluster(member_count=4)
     path = cluster.get_config_path(MEMBER)
     config, _, api = path.read_text().partition("[api]")
@@ -107,12 +96,14 @@ def get_counterparty(trade):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_projected_amounts_are_the_least_that_settle_every_batch(
-    create_cluster, create_trade, seed
+    create_cluster, create_trade, long_interval_ms, seed
 ):
     rng = random.Random(seed)
     balance, batch_limit, daily_limit = rng.randrange(500), rng.randrange(2000), rng.randrange(3000)
     settings = f"batch_cash_limit = {batch_limit}\ndaily_cash_limit = {daily_limit}"
-    with start_scenario(create_cluster, create_trade, balance, settings) as scenario:
+    with start_scenario(
+        create_cluster, create_trade, long_interval_ms, balance, settings
+    ) as scenario:
         member, batches, caps, held_ids = scenario.member, [], [], set()
         frozen_count, unused_limit = rng.randint(1, 2), daily_limit
         for index in range(frozen_count + 1):
@@ -169,8 +160,10 @@ def test_projected_amounts_are_the_least_that_settle_every_batch(
         assert all(is_settled_in_turn) == (provided == expected)
 
 
-def test_worst_case_of_a_call_covers_the_roll_of_an_unmatched_sale(create_cluster, create_trade):
-    with start_scenario(create_cluster, create_trade, 10_000, "") as scenario:
+def test_worst_case_of_a_call_covers_the_roll_of_an_unmatched_sale(
+    create_cluster, create_trade, long_interval_ms
+):
+    with start_scenario(create_cluster, create_trade, long_interval_ms, 10_000, "") as scenario:
         member, counterparty = scenario.member, scenario.clients[FIRST]
         member.set_agreements({FIRST: "unlimited"}, mode="matched")
         purchase = create_trade(amount=1000)
