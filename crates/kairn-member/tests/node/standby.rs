@@ -518,7 +518,8 @@ async fn failback_sends_the_rows_that_can_undo_no_release() {
 #[tokio::test(start_paused = true)]
 async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
     let mut concurrent_count = 0;
-    for (delay_ms, is_bulk) in (1200..2200).step_by(100).zip([false, true].into_iter().cycle()) {
+    // The time between the check and the claim is about 200 ms, and its bounds vary between runs.
+    for (delay_ms, is_bulk) in (1200..2200).step_by(20).zip([false, true].into_iter().cycle()) {
         let mut fixture = Fixture::start(1, create_parameters()).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         let standby =
