@@ -18,7 +18,7 @@ Keeping the group open until its hold: a fence or a restart would send the rejec
 
 **Cost.** One search of the pending trades after such a rejection, at most every 200 ms. A checkpoint can wait 1 s for it. If the request still waits, the API sends a second hold.
 
-**Limits.** The hold follows the rejection by a round trip, and funding can select the trade meanwhile, as it can while the row is queued. A standby forgets the row if it restarts from a later checkpoint,
-which matters only if the active node failed between the rejection and its hold. The fix caused [F269](bug-F269-rebuilt-node-holds-later-trade.md).
+**Limits.** The hold follows the rejection by a round trip, and funding can select the trade meanwhile, as it can while the row is queued. A standby forgot the row at a restart
+([F320](bug-F320-standby-forgets-expired-conflict.md)). The fix caused [F269](bug-F269-rebuilt-node-holds-later-trade.md).
 
 **Tests.** `tests/regressions/test_conflict_expires_while_queued.py`. No test covers the checkpoint's wait. A standby's promotion after the hold, with and without a release, passed once on real processes.

@@ -108,9 +108,9 @@ impl ArchiveWriter {
             unsaved_bytes += batches.stream_bytes;
             // Until the role has changed, the outbox cannot remove the trades that another node has
             // submitted, and only the stream before this checkpoint shows which those are.
-            if unsaved_bytes >= checkpoint_bytes
+            if let Some(overdue_bytes) = unsaved_bytes.checked_sub(checkpoint_bytes)
                 && !context.outbox.read(|it| it.is_role_outdated())
-                && wait_for_expired_holds(context, checkpoint.cursor).await
+                && wait_for_expired_holds(context, checkpoint.cursor, overdue_bytes).await
             {
                 // A restart does not read the stream before the checkpoint, so the outbox must already
                 // know the outcome of every command recorded there.

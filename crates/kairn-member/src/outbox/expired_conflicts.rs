@@ -21,6 +21,9 @@ use crate::{
 pub(super) const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that is not active cannot send the hold, and the active one may never do so. It stores a checkpoint
+/// that is overdue by this many bytes of the stream, which bounds what its restart reads.
+const MAX_OVERDUE_BYTES: u64 = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct ExpiredGroup {
@@ -103,21 +106,44 @@ impl ExpiredGroups {
             .filter(|(_, group)| group.previous_cursor.is_some())
             .map(|(key, group)| (*key, group))
     }
+
+    fn delays_checkpoint(&self, cursor: LogIndex, is_active: bool, overdue_bytes: u64) -> bool {
+        (is_active || overdue_bytes < MAX_OVERDUE_BYTES)
+            && self.0.values().any(|group| group.previous_cursor.is_some_and(|it| it < cursor))
+    }
 }
 
-/// Returns false if the active node may still have to send a hold for a group before `cursor`, which a
-/// restart from a checkpoint at `cursor` would not find.
-pub(crate) async fn wait_for_expired_holds(context: &Context, cursor: LogIndex) -> bool {
-    let is_earlier = |group: &ExpiredGroup| group.previous_cursor.is_some_and(|it| it < cursor);
+/// Returns false if this node may still have to send a hold for a group before `cursor`, now or after a
+/// promotion. A restart from a checkpoint at `cursor` would not find that group. `overdue_bytes` is the
+/// length of the stream since a checkpoint became due.
+pub(crate) async fn wait_for_expired_holds(
+    context: &Context,
+    cursor: LogIndex,
+    overdue_bytes: u64,
+) -> bool {
     let deadline = Instant::now() + HOLD_TIMEOUT;
-    while context
-        .outbox
-        .read(|it| it.role.check_active().is_ok() && it.expired.0.values().any(is_earlier))
-    {
+    while context.outbox.read(|state| {
+        state.expired.delays_checkpoint(cursor, state.role.check_active().is_ok(), overdue_bytes)
+    }) {
         if !context.is_acting() || Instant::now() >= deadline {
             return false;
         }
         sleep(POLL_INTERVAL).await;
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn standby_delays_a_checkpoint_only_up_to_max_overdue_bytes() {
+        let group = ExpiredGroup { previous_cursor: Some(5), ..Default::default() };
+        let groups = ExpiredGroups([(1, group)].into());
+        assert!(!groups.delays_checkpoint(5, false, 0));
+        assert!(groups.delays_checkpoint(6, false, MAX_OVERDUE_BYTES - 1));
+        assert!(!groups.delays_checkpoint(6, false, MAX_OVERDUE_BYTES));
+        assert!(groups.delays_checkpoint(6, true, MAX_OVERDUE_BYTES));
+    }
 }
