@@ -75,9 +75,12 @@ pub(crate) async fn check_inherited_rows(context: &Context) -> Result<(), Member
 /// Keeps the inherited rows from holding a trade that the previous node released between
 /// [`check_inherited_rows`] and the claim at `claim_index`. A node that is not active queues no row, so
 /// such a release is later than each of them.
-pub(crate) async fn apply_late_releases(context: &Context, claim_index: LogIndex) {
+pub(crate) async fn apply_late_releases(
+    context: &Context,
+    claim_index: LogIndex,
+) -> Result<(), MemberError> {
     if context.outbox.read(|outbox| outbox.late_releases.is_none()) {
-        return;
+        return Ok(());
     }
     context.wait_for_progress(|progress| progress.cursor >= claim_index).await;
     let numbers = context.outbox.update(|outbox| outbox.late_releases.take()).unwrap_or_default();
@@ -90,7 +93,10 @@ pub(crate) async fn apply_late_releases(context: &Context, claim_index: LogIndex
         context
             .outbox
             .update(|outbox| outbox.clear_conflict_flags(|it| is_conflict(&released, it)));
+        // Otherwise a restart after the promotion's answer would send the rows with their flags.
+        context.outbox.flush().await?;
     }
+    Ok(())
 }
 
 /// A `Release` without a request key does not count, because a node sends such a command by itself.

@@ -301,7 +301,7 @@ impl RoleManager {
             // The suspended commands are then signed again at once, and so keep their order.
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
-        apply_late_releases(&context, state.claim_index).await;
+        apply_late_releases(&context, state.claim_index).await?;
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
         context.order.record_epoch(state.epoch, is_renewal);
         self.publish_state(state);
