@@ -14,6 +14,6 @@ It showed in every run, and for most cancellations of a random run with full bat
 
 **Fix.** If an instruction finds no trade, the node looks for its id in the outbox, and then says that the trade is still queued. A single command keeps its status, 404.
 
-**Cost.** One look-up in memory for each date of an unknown id. A row that is accepted in the moment between the two searches is still reported as absent.
+**Cost.** One look-up in memory for each date of an unknown id. A row that is accepted in the moment between the two searches was still reported as absent ([F312](bug-F312-cancel-during-acceptance.md)).
 
 **Test.** `test_failed_instruction_reports_that_the_trade_is_queued`.

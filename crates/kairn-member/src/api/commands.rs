@@ -24,7 +24,7 @@ use super::{
     queued_trades::{QueuedTrades, SelectedTrade},
     recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
-    trade_references::{describe_missing_trade, find_unaccepted_trade},
+    trade_references::find_unaccepted_trade,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, TradeReference, U64},
 };
@@ -404,13 +404,7 @@ async fn resolve_instruction(
     trade_id: &str,
     trade_date: Option<String>,
 ) -> Result<(Command, Vec<Change>), ApiError> {
-    let found = match find_trade(state, node, trade_id, trade_date.as_deref()).await {
-        Ok(found) => found,
-        Err(error) => {
-            let reference = TradeReference { trade_id: trade_id.to_owned(), trade_date };
-            return Err(describe_missing_trade(state, node, &reference, error).await);
-        }
-    };
+    let found = find_trade(state, node, trade_id, trade_date.as_deref()).await?;
     let trade_id = TradeId::new(trade_id.as_bytes()).expect("find_trade accepted trade_id");
     let (trade, subject) = (found.number, TradeSubject::new(found.trade_date, &trade_id));
     let command = match instruction {

@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub(super) const NOT_PENDING: &str = "the member has no such pending trade";
+pub(super) const STILL_QUEUED: &str = "the trade is still queued";
 
 pub(super) type DatedId = (TradeDate, TradeId);
 

@@ -19,7 +19,7 @@ use super::{
         prepare_counterparty_ids, release_rejected_rows,
     },
     queued_trades::{
-        DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, find_numbers,
+        DatedId, NOT_PENDING, QueuedTrades, STILL_QUEUED, SelectedTrade, Selection, find_numbers,
         wait_for_accepted_trades,
     },
     trades::list_retained_dates,
@@ -31,7 +31,6 @@ use crate::{
 };
 
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
-const STILL_QUEUED: &str = "the trade is still queued";
 const MAX_CONCURRENT_SEARCHES: usize = 2;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
@@ -138,49 +137,31 @@ pub(super) async fn select_listed_trades(
     references: &[TradeReference],
 ) -> Result<(Selection, UnacceptedTrades), ApiError> {
     let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
-    let (unaccepted, keys) = if instruction == Instruction::Cancel {
-        (UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?), keys)
+    let (results, keys) =
+        node.scan_books(move |books| (find_pending(books, &[], &keys), keys)).await;
+    let unknown = keys.iter().copied().enumerate().filter(|(index, _)| results[*index].is_err());
+    let unknown = Vec::from_iter(unknown);
+    let has_unknown_trade = !unknown.is_empty();
+    // The outbox is read before the books' last scan, so a row that is accepted meanwhile is in one of them.
+    let queued_indexes = find_queued_indexes(state, node, unknown).await?;
+    let unaccepted = if instruction == Instruction::Cancel {
+        UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?)
     } else {
-        let (results, keys) =
-            node.scan_books(move |books| (find_pending(books, &[], &keys), keys)).await;
-        let has_unknown_trade = results.iter().any(Result::is_err);
         let open = keys.iter().zip(results).filter(|(key, it)| key.1.is_none() || it.is_err());
         let trade_ids = open.map(|(key, _)| key.0).collect();
-        let ids = find_listed_ids(node, trade_ids).await?;
-        if has_unknown_trade {
-            // It may have left the outbox just before the search.
-            wait_for_accepted_trades(node).await?;
-        }
-        (UnacceptedTrades::Ids(ids), keys)
+        UnacceptedTrades::Ids(find_listed_ids(node, trade_ids).await?)
     };
-    let mut selection =
-        resolve_references(state, node, start, keys.clone(), unaccepted.list_ids()).await?;
-    let unknown = keys
-        .into_iter()
-        .enumerate()
-        .filter(|(index, _)| matches!(selection[*index], Err(NOT_PENDING)));
-    for index in find_queued_indexes(state, node, unknown.collect()).await? {
-        selection[index] = Err(STILL_QUEUED);
+    if has_unknown_trade {
+        // It may have left the outbox just before the search.
+        wait_for_accepted_trades(node).await?;
+    }
+    let mut selection = resolve_references(state, node, start, keys, unaccepted.list_ids()).await?;
+    for index in queued_indexes {
+        if matches!(selection[index], Err(NOT_PENDING)) {
+            selection[index] = Err(STILL_QUEUED);
+        }
     }
     Ok((selection, unaccepted))
-}
-
-/// Returns `error`, the failure to find an accepted trade, with the cause if that trade is queued.
-pub(super) async fn describe_missing_trade(
-    state: &ApiState,
-    node: &MemberNode,
-    reference: &TradeReference,
-    error: ApiError,
-) -> ApiError {
-    let (true, Ok(key)) = (error.is_not_found(), parse_reference(reference)) else { return error };
-    match find_queued_indexes(state, node, vec![(0, key)]).await {
-        Ok(indexes) if indexes.is_empty() => error,
-        Ok(_) => ApiError::not_found(format!(
-            "trade_id {:?}: {STILL_QUEUED}, and will be sent; repeat the request once the network has accepted it",
-            reference.trade_id
-        )),
-        Err(error) => error,
-    }
 }
 
 /// Returns the index of each of `keys` that a row without an answer has.

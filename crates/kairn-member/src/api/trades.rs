@@ -17,6 +17,7 @@ use super::{
     batches::ARCHIVE_TIMEOUT,
     error::{ApiError, ApiResult, Query},
     names::{InstructedTrade, Names},
+    queued_trades::STILL_QUEUED,
     responses::stream_named_items,
     shortfalls::compute_shortfalls,
     statements::{read_archive, wait_for_archive},
@@ -91,6 +92,10 @@ pub(super) async fn find_trade(
     }
     match found.pop() {
         Some(trade) => Ok(trade),
+        None if !dates.is_empty() => Err(ApiError::not_found(format!(
+            "trade_id {trade_id:?}: {STILL_QUEUED}, and will be sent; repeat the request once the \
+             network has accepted it"
+        ))),
         None => Err(ApiError::not_found(format!(
             "the member has no trade with trade_id {trade_id:?} that is pending or \
              within the retention window"
