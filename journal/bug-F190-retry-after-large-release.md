@@ -13,4 +13,4 @@ It showed in 2 of 2 runs, and not with 500,000 trades. The trade only waits, and
 
 **Rejected.** Dropping the flag would let a disputed trade settle. A table without a bound would keep 32 bytes or more for each trade of the largest release.
 
-**Test.** `test_retry_undoes_no_large_bulk_release`.
+**Test.** `test_retry_undoes_no_large_bulk_release`. Since F292 the node records that many releases, so the test expects a rejection without a hold. No test on real processes reaches an eviction, which takes over 4 million trades.

@@ -7,7 +7,7 @@ from submission_proxy import submit_through_proxy
 
 import kairn
 
-# The node records 2^19 releases.
+# More than 2^19, and fewer than the 2^22 releases that the node records.
 LARGE_TRADE_COUNT = 530_000
 
 
@@ -80,6 +80,6 @@ def test_retry_undoes_no_large_bulk_release(network):
         forward_request()
         network.run_command("release", "--counterparty", network.seller, "--as", network.buyer)
 
-    with pytest.raises(kairn.OutcomeUnknownError, match="may not be held"):
-        submit_through_proxy(network, [conflict], handle_first_attempt)
+    [result] = submit_through_proxy(network, [conflict], handle_first_attempt)
+    assert result.status == "rejected" and not result.is_counterparty_trade_held
     check_hold(network, "T0", False)
