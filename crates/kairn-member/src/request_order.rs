@@ -498,6 +498,24 @@ mod tests {
     }
 
     #[test]
+    fn repeated_submission_from_before_an_eviction_may_have_missed_a_release() {
+        let (order, epoch) = (RequestOrder::new(1), NodeEpoch(3));
+        let first_token = order.issue_token(epoch).to_string();
+        let mut repeat = order.start_request(None);
+        order.set_first_token(&mut repeat, &first_token);
+        let add_releases = |indexes: std::ops::Range<u64>| {
+            order.add_release_barriers(indexes.map(TradeSubject), order.take_position());
+        };
+        let limit = MAX_RECORDED_CHANGES as u64;
+        add_releases(0..limit);
+        assert!(order.is_released_since(&repeat, TradeSubject(0)));
+        assert!(!order.has_unrecorded_releases(&repeat, epoch));
+        add_releases(limit..limit + 1);
+        assert!(!order.is_released_since(&repeat, TradeSubject(0)));
+        assert!(order.has_unrecorded_releases(&repeat, epoch));
+    }
+
+    #[test]
     fn token_is_valid_only_in_its_process_and_epoch() {
         let (order, epoch) = (RequestOrder::new(1), NodeEpoch(3));
         let token = order.issue_token(epoch);
