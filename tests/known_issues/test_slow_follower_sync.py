@@ -1,0 +1,57 @@
+"""One follower has failed, and a sync on the other takes longer than the timeout of an append."""
+
+from known_issue import check_promise, mark_known_issue
+from local_network import CheckError
+from running_network import compile_library
+
+SETTLEMENT_TIMEOUT_SECONDS = 60
+# The length of the file $DELAY_FILE is the delay of each sync, in milliseconds.
+LIBRARY_SOURCE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static int delay_sync(const char *name, int descriptor) {
+  struct stat status;
+  if (stat(getenv("DELAY_FILE"), &status) == 0) usleep(status.st_size * 1000);
+  return ((int (*)(int))dlsym(RTLD_NEXT, name))(descriptor);
+}
+int fsync(int descriptor) { return delay_sync("fsync", descriptor); }
+int fdatasync(int descriptor) { return delay_sync("fdatasync", descriptor); }
+"""
+
+
+def check_settlement(network, monkeypatch, delay_ms):
+    library = network.directory / "slow.so"
+    compile_library(LIBRARY_SOURCE, library)
+    network.crash_nodes(*network.replicas)
+    delay_paths = {it: network.get_config_path(it).with_name("delay") for it in network.replicas}
+    for replica, path in delay_paths.items():
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(library))
+            patch.setenv("DELAY_FILE", str(path))
+            network.start_nodes(replica)
+    network.wait_for_replicas(3)
+    network.wait_for_batches(1)
+    leader = f"replicas/{network.list_statuses()[0]['leader']}"
+    slow_follower, failed_follower = [it for it in network.replicas if it != leader]
+
+    network.crash_nodes(failed_follower)
+    delay_paths[slow_follower].write_bytes(bytes(delay_ms))
+    last_batch = network.get_settled_batch() + 2
+
+    def check_batch():
+        if network.get_settled_batch() < last_batch:
+            raise CheckError(f"batch {last_batch} has not settled")
+
+    try:
+        network.wait_for_check(check_batch, SETTLEMENT_TIMEOUT_SECONDS)
+    except CheckError as error:
+        network.check_nodes_running()
+        check_promise(False, f"R13: {error} after {SETTLEMENT_TIMEOUT_SECONDS} s")
+
+
+@mark_known_issue("F323", is_race=True)
+def test_settles_with_syncs_above_the_append_timeout(network, monkeypatch):
+    check_settlement(network, monkeypatch, delay_ms=3500)
