@@ -1,0 +1,18 @@
+# F325: a cancellation that withdraws a queued trade waits 30 s at a key rotation, and then has an unknown outcome
+
+Status: open
+
+A model testing the fix of [F318](bug-F318-hold-waits-for-replaced-node.md) found it. That fix is incomplete, and this is no regression. It is minor, and needs no fault.
+
+**Symptom.** During a pause, under rules 5, a cancellation withdrew a queued trade, and `kairn rotate-key` ran just afterwards. The request waited 30 s, and then got 504, "some queued trades have no answer", although the row had its answer.
+The documents say that the node keeps running (M18), and the journal of F318 names cancellations. A single cancellation waits in the same way. By the code, the pending trades of the same list get no cancellation until the caller repeats it.
+With continuous cancellations, all 4 threads were blocked within 24 rotations. The test fails at its first or second attempt, also with the program from before F318's fix, and passes without the rotation.
+
+**Cause.** `QueuedTrades::withdraw_selected` (`kairn-member/src/api/queued_trades.rs`) calls `wait_for_log_end` under a plain `timeout`. The rotation stops that node, so its cursor never advances.
+By the code, `ExpiredAnswers::merge_acks` (`api/expired_trades.rs`) and `check_repeated_rows` (`released_conflicts.rs`) wait in the same way, until the submission's timeout.
+
+**Proposed fix.** Let `Context::wait_for_log_end` return `MemberError::Stopped` once the node stops, or use `wait_while_running` in these callers. `withdraw_selected` must keep `outcome_unknown`.
+
+**Why it is open.** No fix was attempted: it was found too late to test a change of a wait that every write shares. A repeat of the request succeeds.
+
+**Test.** `tests/known_issues/test_cancellation_at_key_rotation.py`, a race.
