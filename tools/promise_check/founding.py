@@ -60,7 +60,7 @@ def create_replica(network: RoutedNetwork, node: str, address: str) -> str:
     """Return the public key."""
     public_key = generate_key(network, node)
     config = f"id = {get_node_id(node)}\n{format_server_config(address)}{REPLICA_CONFIG}"
-    network.get_config_path(node).write_text(config)
+    network.get_config_path(node).write_text(config + network.format_console_config(node))
     return public_key
 
 

@@ -1,9 +1,11 @@
 """Processes, disks, clocks and links. Each replica and gateway has its own network namespace."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -13,6 +15,14 @@ from typing import Any
 from local_network import TIMEOUT_SECONDS, CheckError, LocalNetwork, check_equal
 
 PORT = 7400
+CONSOLE_ADDRESS = "127.0.0.1:7500"
+# It runs in a replica's namespace, and takes the console's token on standard input.
+METRICS_SCRIPT = f"""
+import http.client
+connection = http.client.HTTPConnection("{CONSOLE_ADDRESS}")
+connection.request("GET", "/metrics", headers={{"Authorization": "Bearer " + input()}})
+print(connection.getresponse().read().decode())
+"""
 
 
 def find_faketime_library() -> Path:
@@ -132,6 +142,25 @@ class RoutedNetwork(LocalNetwork):
             timeout=TIMEOUT_SECONDS,
             text=True,
         )
+
+    def format_console_config(self, node: str) -> str:
+        """Only a replica with a namespace gets a console, because all have the same address."""
+        config = f'[console]\nlisten_address = "{CONSOLE_ADDRESS}"\ntoken_file = "console-token"\n'
+        return config if node in self._hosts else ""
+
+    def read_clock_skew_seconds(self, node: str) -> float:
+        result = subprocess.run(
+            [*self._get_namespace_prefix(node), sys.executable, "-c", METRICS_SCRIPT],
+            input=self.get_path(node, "console-token").read_text(),
+            check=False,
+            capture_output=True,
+            timeout=TIMEOUT_SECONDS,
+            text=True,
+        )
+        match = re.search(r"(?m)^kairn_replica_clock_skew_seconds (\S+)", result.stdout)
+        if match is None:
+            raise CheckError(f"{node} reports no clock skew: {result.stderr}")
+        return float(match[1])
 
     def run_operator_command(self, *arguments: object) -> None:
         self.wait_for_check(lambda: self.run_command("operator", *arguments))

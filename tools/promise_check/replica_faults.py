@@ -194,11 +194,15 @@ def skew_majority_clocks(injector: Injector) -> None:
         results = (item.results[0] for item in submissions if item.results)
         check_equal("whether a date was rejected", any(map(is_date_rejection, results)), True)
 
+    def check_clocks_agree() -> None:
+        skewed = [it for it in network.replicas if abs(network.read_clock_skew_seconds(it)) > 60]
+        check_equal("the replicas with a clock skew", skewed, [])
+
     network.wait_for_check(check_date_rejected)
     network.run_operator_command("pause")
     for node in nodes:
         network.set_clock_offset(node, 0)
-    time.sleep(2.5)
+    network.wait_for_check(check_clocks_agree)
     network.run_operator_command("rewind-clock")
     network.run_operator_command("resume")
     network.wait_for_batches(3)
