@@ -10,7 +10,11 @@ use kairn_coordinator::rejoin::Ballot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{config::ConsensusTuning, log::LogStore, transport::VOTE_TIMEOUT};
+use crate::{
+    config::ConsensusTuning,
+    log::{LogStore, VoteWrite},
+    transport::VOTE_TIMEOUT,
+};
 
 /// The election timeout is this multiple of the longest recent delay, and at most this multiple of
 /// its configured value.
@@ -24,13 +28,6 @@ const LEADERLESS_TIMEOUT_COUNT: u32 = 6;
 const LEASE_RENEWAL_DELAY: Duration = Duration::from_millis(200);
 /// The error of converting a time from openraft's clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1);
-
-/// When Raft began to store its vote, and when that was durable. It handles no message in between.
-#[derive(Clone, Copy)]
-pub(crate) struct VoteWrite {
-    pub start: Instant,
-    pub end: Instant,
-}
 
 pub(crate) struct FailureDetector {
     base_timeout: Duration,

@@ -12,8 +12,8 @@ use openraft::{
 };
 use tokio::time::Instant;
 
-use super::LogStore;
-use crate::{detector::VoteWrite, entry::PAGE_BYTES, raft_types::*};
+use super::{LogStore, VoteWrite};
+use crate::{entry::PAGE_BYTES, raft_types::*};
 
 impl RaftLogReader<Types> for LogStore {
     /// Returns entries without their payloads. openraft calls this, with no bound in bytes, to find

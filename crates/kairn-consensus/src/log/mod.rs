@@ -26,11 +26,17 @@ pub(crate) use self::{
 };
 use crate::{
     config::ConsensusConfig,
-    detector::VoteWrite,
     entry::{Entry, get_next_index},
     error::FatalError,
     lifecycle::Lifecycle,
 };
+
+/// When Raft began to store its vote, and when that was durable. It handles no message in between.
+#[derive(Clone, Copy)]
+pub(crate) struct VoteWrite {
+    pub start: tokio::time::Instant,
+    pub end: tokio::time::Instant,
+}
 
 /// Appends wait while more than this is not yet durable.
 const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
