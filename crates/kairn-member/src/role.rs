@@ -341,8 +341,13 @@ impl RoleManager {
     }
 
     fn publish_state(&self, state: RoleState) {
-        self.context.outbox.update(|outbox| outbox.change_role(state));
-        let previous = self.context.role.state.send_replace(state);
+        // `change_role` fails the waiting requests, whose callers then read the role. The outbox's lock
+        // keeps a task that sees the new role from reaching an outbox that lacks it.
+        let previous = self.context.outbox.update(|outbox| {
+            let previous = self.context.role.state.send_replace(state);
+            outbox.change_role(state);
+            previous
+        });
         assert!(
             previous.epoch <= state.epoch,
             "the node epoch went from {previous:?} to {state:?}"

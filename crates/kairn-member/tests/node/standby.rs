@@ -562,3 +562,39 @@ async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
     }
     assert!(concurrent_count >= 2, "the delays miss the time between the check and the claim");
 }
+
+/// Records the role of `node` at the moment of each wake-up, which another thread could read then.
+struct RoleRecorder {
+    node: MemberNode,
+    roles: parking_lot::Mutex<Vec<NodeRole>>,
+    waker: futures::task::AtomicWaker,
+}
+
+impl std::task::Wake for RoleRecorder {
+    fn wake(self: std::sync::Arc<Self>) {
+        self.roles.lock().push(self.node.role());
+        self.waker.wake();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_that_fails_at_a_takeover_already_sees_the_new_role() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    let (roles, waker) = Default::default();
+    let recorder = std::sync::Arc::new(RoleRecorder { node: buyer.clone(), roles, waker });
+    fixture.set_isolated(BUYER, true);
+    let command = Command::Revoke { asset: kairn_protocol::AssetId(0) };
+    let mut request = std::pin::pin!(buyer.execute_command(command, None));
+    let recorded_request = std::future::poll_fn(|context| {
+        recorder.waker.register(context.waker());
+        request.as_mut().poll(&mut std::task::Context::from_waker(&recorder.clone().into()))
+    });
+    let (result, ()) = tokio::join!(await_bounded(recorded_request), async {
+        standby.promote().await.unwrap();
+        fixture.set_isolated(BUYER, false);
+    });
+    assert!(matches!(result, Err(MemberError::Superseded { .. })), "{result:?}");
+    assert_eq!(recorder.roles.lock().last(), Some(&NodeRole::Superseded));
+}
