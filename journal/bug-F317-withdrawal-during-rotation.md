@@ -19,7 +19,7 @@ At the request's 30 s deadline it answers `outcome_unknown`, with a message that
 
 **Rejected.** `outcome_unknown` after 2 s would make `kairn withdraw` exit with code 3 at an ordinary rotation. With 503 a caller could assume that nothing changed, and use a new key.
 
-**Cost.** One more query per withdrawal. While the books lag or the network is unreachable, its response takes up to 30 s instead of 2 s, and can be `outcome_unknown` although it applied.
+**Cost.** One more query per withdrawal. While other members are active, it often takes 1.2 s instead of 0.2 s. While the books lag or the network is unreachable, its response takes up to 30 s instead of 2 s, and can be `outcome_unknown` although it applied.
 
 **Tests.** `withdrawal_takes_its_shortfall_from_the_next_node` and `withdrawal_that_the_books_lack_has_an_unknown_outcome_and_applies_once` in `kairn-member/src/api/freshness_tests.rs`.
 `read_fails_until_the_books_show_a_confirmed_withdrawal` expected the response during a stall, so it now ends the stall once a read has failed. `read_fails_until_the_books_show_a_confirmed_authorisation` has its former assertions.

@@ -144,6 +144,8 @@ pub(super) async fn select_listed_trades(
     let has_unknown_trade = !unknown.is_empty();
     // The outbox is read before the books' last scan, so a row that is accepted meanwhile is in one of them.
     let queued_indexes = find_queued_indexes(state, node, unknown).await?;
+    // A takeover empties the index of the outbox, although its rows stay.
+    node.context().role.check_active()?;
     let unaccepted = if instruction == Instruction::Cancel {
         UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?)
     } else {
