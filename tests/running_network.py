@@ -43,6 +43,13 @@ class Network(LocalNetwork):
         for node in nodes:
             self.start_node(node, KAIRN)
 
+    def start_all_nodes(self):
+        """Return once every node serves. A member's API listens before its node has started."""
+        self.start_nodes(*self.replicas, self.buyer_node, f"members/{self.seller}")
+        self.wait_for_replicas(len(self.replicas))
+        for bic in (self.buyer, self.seller):
+            self.wait_for_member(bic)
+
     def crash_nodes(self, *nodes):
         processes = [self._processes.pop(node) for node in nodes]
         for process in processes:
@@ -177,10 +184,7 @@ def network(tmp_path):
         network.set_option(replica, "snapshot_interval_batches", "4")
     network.provision_ledger()
     try:
-        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
-        network.wait_for_replicas(len(network.replicas))
-        for bic in (network.buyer, network.seller):
-            network.wait_for_member(bic)
+        network.start_all_nodes()
         yield network
     finally:
         network.kill_nodes()
@@ -206,8 +210,7 @@ def run_earlier_network(tmp_path, rules_version):
             config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')
     network.provision_ledger()
     try:
-        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
-        network.wait_for_replicas(3)
+        network.start_all_nodes()
         yield network
     finally:
         network.kill_nodes()
