@@ -11,6 +11,7 @@ use super::{
     dates::parse_earliest_date,
     instruction_flags::{InstructionFlag, parse_instruction_flag},
     price::Price,
+    title_labels::{list_labelled_dates, list_labelled_values},
     totals::{Cell, Measure},
 };
 
@@ -262,11 +263,25 @@ pub(super) struct Title {
     pub(super) value: String,
 }
 
+fn list_title_items(TitleRow { line, fields, .. }: &TitleRow) -> Vec<(Title, ColumnKind)> {
+    let values = list_labelled_values(fields).into_iter();
+    let values = values.map(|(name, value)| (name.to_owned(), value, classify_title(name)));
+    let dates = list_labelled_dates(fields, |it| classify_name(it) == ColumnKind::EffectiveDate);
+    // `Other` refuses a future date, and accepts a past one in any format.
+    let dates = dates.into_iter().map(|(name, date)| (name, date, ColumnKind::Other));
+    let items = values.chain(dates);
+    items
+        .map(|(name, value, kind)| (Title { line: *line, name, value: value.into() }, kind))
+        .collect()
+}
+
 pub(super) struct ExtraColumns {
     /// The index in a row, the name and the kind of each column.
     columns: Vec<(usize, String, ColumnKind)>,
     /// Each is checked like a column that has the same value in every row.
     titles: Vec<(Title, ColumnKind)>,
+    /// The labels and values within the titles. They are checked likewise, and state no totals.
+    title_items: Vec<(Title, ColumnKind)>,
     currency: String,
     today: TradeDate,
 }
@@ -287,9 +302,11 @@ impl ExtraColumns {
                 let (name, value) = (name.trim().into(), value.trim_matches([':', ' ']).into());
                 Some((Title { line: *line, name, value }, kind)).filter(|it| is_checked(&it.0.name))
             });
+        let title_items = table.get_title_rows().iter().flat_map(list_title_items);
         Self {
             columns: columns.collect(),
             titles: titles.collect(),
+            title_items: title_items.filter(|it| is_checked(&it.0.name)).collect(),
             currency: currency.to_owned(),
             today: TradeDate::from_time_ms(Environment::from_system().get_time_ms()),
         }
@@ -302,7 +319,8 @@ impl ExtraColumns {
     /// Returns whether a column or a title states a term that only the trade itself can confirm.
     pub(super) fn has_trade_terms(&self) -> bool {
         use ColumnKind::*;
-        let mut kinds = self.columns.iter().map(|it| it.2).chain(self.titles.iter().map(|it| it.1));
+        let title_kinds = self.titles.iter().chain(&self.title_items).map(|it| it.1);
+        let mut kinds = self.columns.iter().map(|it| it.2).chain(title_kinds);
         kinds.any(|kind| {
             matches!(kind, TradeDate | Direction | Type | Price | Amount | Quantity)
                 || matches!(kind, Counterparty | Instrument | Buyer | Seller)
@@ -352,6 +370,9 @@ impl ExtraColumns {
             if let Some(effect) = words.find_map(|word| self.find_other_currency(word, terms)) {
                 return Err(build_error(name, value, effect));
             }
+        }
+        for (Title { name, value, .. }, kind) in &self.title_items {
+            check_cell(name, value, *kind)?;
         }
         Ok(request_count)
     }

@@ -7,6 +7,7 @@ mod columns;
 mod dates;
 mod instruction_flags;
 mod price;
+mod title_labels;
 mod totals;
 
 use std::{

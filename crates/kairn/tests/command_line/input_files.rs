@@ -60,13 +60,26 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
         workspace.expect_error(SUBMIT, 1, "nothing was sent");
     }
+    for (title, label) in [
+        ("Desk:,Rates,Settlement date:,2140-01-02,,,", "Settlement date"),
+        ("Desk,Rates,Settlement date,2140-01-02", "Settlement date"),
+        ("Count: 1; Value date: 2140-01-02", "Value date"),
+        ("Trades (value date 2.1.2140)", "value date"),
+        ("Desk: Rates | Status: cancelled", "Status"),
+        ("Desk:,,Side:,sell", "Side"),
+    ] {
+        workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
+        workspace.expect_error(SUBMIT, 1, &format!("line 3: {label} is "));
+        workspace.expect_error(&format!("{SUBMIT} --ignore-column Desk"), 1, "nothing was sent");
+    }
     workspace.write_file("trades.csv", &format!("{trade}\n{TRADES_HEADER}\n"));
     workspace.expect_error(SUBMIT, 1, "line 1: a data row precedes the header");
     assert_no_trade_is_pending(&workspace);
 
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
     let text = format!(
-        "Trades in EUR\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date\n\
+        "Trades in EUR\nDesk:,Rates,Status:,,Side:,buy,Maturity:,2140-01-02,Time: 12:30\n\
+         Value date 2.1.2020\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date\n\
          {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02"
     );
     workspace.write_file("trades.csv", &text);

@@ -1,0 +1,46 @@
+//! Finds the labels and values in a title row that has several, such as `Desk:,Rates,Status:,New`.
+
+use super::dates::parse_earliest_date;
+
+const LABEL_SEPARATORS: [char; 2] = [':', '='];
+const ITEM_SEPARATORS: [char; 4] = [',', ';', '|', '\t'];
+/// As in `valid from`, or in `settlement date` after any other words.
+const MAX_LABEL_WORDS: usize = 2;
+
+/// Returns each label that ends with `:` or `=`, and its value, which may be in the next field.
+pub(super) fn list_labelled_values(fields: &[String]) -> Vec<(&str, &str)> {
+    let items = fields.iter().flat_map(|field| field.split(ITEM_SEPARATORS));
+    let mut items = items.map(str::trim).filter(|item| !item.is_empty()).peekable();
+    let mut pairs = Vec::new();
+    while let Some(item) = items.next() {
+        let Some((label, value)) = item.split_once(LABEL_SEPARATORS) else { continue };
+        let value = match value.trim() {
+            "" => items.next_if(|next| !next.ends_with(LABEL_SEPARATORS)),
+            value => Some(value),
+        };
+        pairs.extend(value.map(|value| (label.trim(), value)));
+    }
+    pairs
+}
+
+/// Returns each date whose preceding words satisfy `is_label`, with or without a separator.
+pub(super) fn list_labelled_dates(
+    fields: &[String],
+    is_label: impl Fn(&str) -> bool,
+) -> Vec<(String, &str)> {
+    let is_separator = |character: char| {
+        character.is_whitespace()
+            || LABEL_SEPARATORS.contains(&character)
+            || ITEM_SEPARATORS.contains(&character)
+            || "()[]".contains(character)
+    };
+    let words = fields.iter().flat_map(|field| field.split(is_separator));
+    let words = words.map(|word| word.trim_matches(['-', '.']));
+    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+    let find_label = |index: usize| {
+        let starts = index.saturating_sub(MAX_LABEL_WORDS)..index;
+        starts.rev().map(|start| words[start..index].join(" ")).find(|label| is_label(label))
+    };
+    let dates = words.iter().enumerate().filter(|(_, word)| parse_earliest_date(word).is_some());
+    dates.filter_map(|(index, date)| Some((find_label(index)?, *date))).collect()
+}
