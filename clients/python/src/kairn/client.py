@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 
 import msgspec
+from msgspec.structs import asdict, force_setattr
 
 from .combiner import RequestCombiner
 from .errors import (
@@ -65,9 +66,23 @@ class _SubmitResponse:
     results: list[TradeResult]
 
 
+class _QueuedTrade(Trade, frozen=True):
+    """An outbox can hold a `quantity` or an `amount` that `Trade` refuses, and the ledger rejects."""
+
+    def __post_init__(self) -> None:
+        pass
+
+    def to_trade(self) -> Trade:
+        fields: dict[str, Any] = {**asdict(self), "quantity": 1, "amount": 1}
+        trade = Trade(**fields)
+        force_setattr(trade, "quantity", self.quantity)
+        force_setattr(trade, "amount", self.amount)
+        return trade
+
+
 @dataclass(frozen=True, slots=True)
 class _QueuedPage:
-    trades: list[Trade]
+    trades: list[_QueuedTrade]
     no_conflict_hold_indexes: frozenset[int] | None = None
 
 
@@ -547,11 +562,11 @@ class MemberClient:
         """
         page = decode_json(self._get("/v1/queued"), _QueuedPage)
         if holds_conflicts is None:
-            return page.trades
+            return [trade.to_trade() for trade in page.trades]
         if (indexes := page.no_conflict_hold_indexes) is None:
             raise ValueError("holds_conflicts needs a node of release 0.6.0 or later")
         return [
-            trade
+            trade.to_trade()
             for index, trade in enumerate(page.trades)
             if holds_conflicts == (index not in indexes)
         ]
