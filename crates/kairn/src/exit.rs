@@ -117,6 +117,18 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
     })
 }
 
+/// Like [`clap::Error::exit`], but follows `--json`, although the arguments did not parse.
+pub fn report_parse_error(error: &clap::Error) -> ExitCode {
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    if !error.use_stderr() || !options.any(|option| option == "--json") {
+        error.exit()
+    }
+    let message = error.to_string();
+    let message = message.trim().trim_start_matches("error: ");
+    print_error(&anyhow!("{message}"), false, Output { is_json: true });
+    ExitCode::from(EXIT_USAGE)
+}
+
 fn print_error(error: &anyhow::Error, is_outcome_unknown: bool, output: Output) {
     let mut message = format!("{error:#}");
     if is_outcome_unknown {

@@ -17,7 +17,10 @@ use clap::Parser;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
-    let cli = cli::Cli::parse();
+    let cli = match cli::Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return exit::report_parse_error(&error),
+    };
     logging::start_logging(cli.log_format, cli.command.is_local_run());
     raise_open_file_limit();
     let output = output::Output { is_json: cli.json };

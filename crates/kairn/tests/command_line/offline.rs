@@ -31,6 +31,16 @@ fn a_missing_or_stopped_network_is_explained() {
 }
 
 #[test]
+fn an_invalid_argument_is_reported_as_json() {
+    let workspace = Workspace::new();
+    let message = workspace.expect_error("withdraw EUR 12.50 --json", 2, "12.50");
+    let error: serde_json::Value = serde_json::from_str(&message).unwrap();
+    assert_eq!(error["is_outcome_unknown"], false);
+    assert!(workspace.expect_error("withdraw EUR 12.50", 2, "12.50").starts_with("error: "));
+    assert!(workspace.get_text("withdraw --json --help").contains("Usage:"));
+}
+
+#[test]
 fn a_closed_standard_error_does_not_change_the_exit_code() {
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
