@@ -145,6 +145,7 @@ def test_plain_http_is_refused_beyond_loopback():
         {"amount": 2**63},
         {"quantity": True},
         {"quantity": 0},
+        {"trade_id": b"T1"},
         {"trade_date": None},
         {"trade_date": datetime(2027, 1, 8, tzinfo=UTC)},
     ],

@@ -52,6 +52,15 @@ def test_results_keep_their_order_when_dates_are_mixed(buyer, build_trade):
     assert [result.trade_number for result in results] == expected
 
 
+def test_binary_trade_id_is_never_sent_in_base64(buyer):
+    today = datetime.now(UTC).date()
+    for call in [buyer.hold_trade, buyer.release_trade, buyer.cancel_trade]:
+        with pytest.raises(TypeError, match="trade_id"):
+            call(b"T1", today)
+    with pytest.raises(TypeError, match="trade_id"):
+        buyer.instruct_trades("hold", [(b"T1", today)])
+
+
 def test_datetime_is_never_taken_as_a_date(buyer):
     now = datetime.now(UTC)
     for call in [buyer.get_trade, buyer.hold_trade, buyer.release_trade, buyer.cancel_trade]:

@@ -47,6 +47,7 @@ from .models import (
     TradeResult,
     check_amount,
     check_date,
+    check_trade_id,
     decode_json,
 )
 from .statements import Statement
@@ -486,7 +487,10 @@ class MemberClient:
             if trade_date is None:
                 raise TypeError(f"the trade_date of {trade_id!r} must be a datetime.date, not None")
             references.append(
-                {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
+                {
+                    "trade_id": check_trade_id(trade_id),
+                    "trade_date": check_date("trade_date", trade_date),
+                }
             )
         reports: list[InstructionReport] = []
         order = OrderToken()
@@ -586,7 +590,10 @@ class MemberClient:
     def _instruct_trade(
         self, action: str, trade_id: str, trade_date: date, idempotency_key: str | None
     ) -> dict[str, Any]:
-        fields = {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
+        fields = {
+            "trade_id": check_trade_id(trade_id),
+            "trade_date": check_date("trade_date", trade_date),
+        }
         return self._execute_command(action, idempotency_key, **fields)
 
     def _execute_command(

@@ -30,6 +30,13 @@ def check_amount(name: str, value: int, minimum: int = 1) -> int:
     return value
 
 
+def check_trade_id(trade_id: str) -> str:
+    """Return `trade_id` unless it is binary, which JSON would carry in Base64, as another id."""
+    if isinstance(trade_id, bytes | bytearray | memoryview):
+        raise TypeError(f"trade_id must be a str, not {trade_id!r}")
+    return trade_id
+
+
 def check_date(name: str, value: date) -> date:
     """Return `value` unless it is a datetime, whose date depends on its time zone."""
     if isinstance(value, datetime):
@@ -51,6 +58,7 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     amount: int
 
     def __post_init__(self) -> None:
+        check_trade_id(self.trade_id)
         if type(self.trade_date) is not date:
             raise TypeError(f"trade_date must be a datetime.date, not {self.trade_date!r}")
         check_amount("quantity", self.quantity)
