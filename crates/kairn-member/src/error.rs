@@ -44,6 +44,10 @@ pub enum MemberError {
          changed nothing: repeat the request"
     )]
     BooksBehind,
+    #[error(
+        "the node cannot search its queued trades during a promotion or a restart: repeat the request"
+    )]
+    OutboxNotIndexed,
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(

@@ -25,7 +25,7 @@ use super::{
     recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
     trade_references::find_unaccepted_trade,
-    trades::find_trade,
+    trades::{find_trade, find_trade_to_instruct},
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, TradeReference, U64},
 };
 use crate::{
@@ -404,7 +404,7 @@ async fn resolve_instruction(
     trade_id: &str,
     trade_date: Option<String>,
 ) -> Result<(Command, Vec<Change>), ApiError> {
-    let found = find_trade(state, node, trade_id, trade_date.as_deref()).await?;
+    let found = find_trade_to_instruct(state, node, trade_id, trade_date.as_deref()).await?;
     let trade_id = TradeId::new(trade_id.as_bytes()).expect("find_trade accepted trade_id");
     let (trade, subject) = (found.number, TradeSubject::new(found.trade_date, &trade_id));
     let command = match instruction {

@@ -153,7 +153,7 @@ impl From<MemberError> for ApiError {
             | MemberError::QueuedRowConflictsWithRelease(_) => {
                 Self::new(StatusCode::CONFLICT, "conflicts_with_release", error)
             }
-            MemberError::BooksBehind => Self::unavailable(error),
+            MemberError::BooksBehind | MemberError::OutboxNotIndexed => Self::unavailable(error),
             MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),

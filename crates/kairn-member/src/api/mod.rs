@@ -11,6 +11,8 @@ mod earlier_spelling;
 mod error;
 mod events;
 mod expired_trades;
+#[cfg(test)]
+mod failback_tests;
 mod freshness;
 #[cfg(test)]
 mod freshness_tests;

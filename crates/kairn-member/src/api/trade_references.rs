@@ -144,7 +144,7 @@ pub(super) async fn select_listed_trades(
     let has_unknown_trade = !unknown.is_empty();
     // The outbox is read before the books' last scan, so a row that is accepted meanwhile is in one of them.
     let queued_indexes = find_queued_indexes(state, node, unknown).await?;
-    // A takeover empties the index of the outbox, although its rows stay.
+    // After a takeover, the active node may have queued a trade that this one lacks.
     node.context().role.check_active()?;
     let unaccepted = if instruction == Instruction::Cancel {
         UnacceptedTrades::Rows(find_listed_rows(node, start, &keys).await?)
@@ -180,12 +180,17 @@ async fn find_queued_indexes(
         false => Vec::new(),
     };
     let outbox = node.context().outbox.clone();
-    let is_queued = move |(_, (trade_id, date)): &(usize, ParsedReference)| {
-        let dates = date.as_ref().map_or(&retained_dates[..], std::slice::from_ref);
-        !outbox.list_queued_dates(trade_id.compute_key(), dates).is_empty()
+    let search = move || {
+        let mut indexes = Vec::new();
+        for (index, (trade_id, date)) in keys {
+            let dates = date.as_ref().map_or(&retained_dates[..], std::slice::from_ref);
+            if !outbox.list_queued_dates(trade_id.compute_key(), dates)?.is_empty() {
+                indexes.push(index);
+            }
+        }
+        Ok(indexes)
     };
-    let search = move || keys.into_iter().filter(is_queued).map(|(index, _)| index).collect();
-    Ok(node.context().disk.environment.run_blocking(search).await)
+    node.context().disk.environment.run_blocking(search).await
 }
 
 /// Returns the id of the trade of `reference` if that is not accepted, with the rows to withdraw.
@@ -311,15 +316,21 @@ async fn find_ids_reused_by_rows(
     let context = node.context();
     let (order, outbox) = (context.order.clone(), context.outbox.clone());
     let position = order.get_position(&start, node.node_epoch())?;
-    let is_reused = move |(_, trade_id, trade_date): &(_, TradeId, TradeDate)| {
-        let key = trade_id.compute_key();
-        let other_dates = Vec::from_iter(dates.iter().copied().filter(|date| date != trade_date));
-        let subjects = other_dates.iter().map(|date| TradeSubject::from_key(*date, key));
-        !outbox.list_queued_dates(key, &other_dates).is_empty()
-            || order.check_submission(subjects, position).is_err()
+    let search = move || {
+        let mut indexes = Vec::new();
+        for (index, trade_id, trade_date) in trades {
+            let key = trade_id.compute_key();
+            let other_dates = Vec::from_iter(dates.iter().copied().filter(|it| *it != trade_date));
+            let subjects = other_dates.iter().map(|date| TradeSubject::from_key(*date, key));
+            if !outbox.list_queued_dates(key, &other_dates)?.is_empty()
+                || order.check_submission(subjects, position).is_err()
+            {
+                indexes.push(index);
+            }
+        }
+        Ok::<_, ApiError>(indexes)
     };
-    let search = move || trades.into_iter().filter(is_reused).map(|(index, ..)| index).collect();
-    let indexes: Vec<_> = context.disk.environment.run_blocking(search).await;
+    let indexes = context.disk.environment.run_blocking(search).await?;
     if !indexes.is_empty() {
         context.order.check_barrier_floor(position)?;
     }

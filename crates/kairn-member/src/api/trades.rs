@@ -52,6 +52,26 @@ pub(super) async fn find_trade(
     trade_id: &str,
     trade_date: Option<&str>,
 ) -> Result<FoundTrade, ApiError> {
+    search_trade(state, node, trade_id, trade_date, false).await
+}
+
+/// Like [`find_trade`], but fails if the result depends on queued rows that the node cannot search now.
+pub(super) async fn find_trade_to_instruct(
+    state: &ApiState,
+    node: &MemberNode,
+    trade_id: &str,
+    trade_date: Option<&str>,
+) -> Result<FoundTrade, ApiError> {
+    search_trade(state, node, trade_id, trade_date, true).await
+}
+
+async fn search_trade(
+    state: &ApiState,
+    node: &MemberNode,
+    trade_id: &str,
+    trade_date: Option<&str>,
+    requires_row_index: bool,
+) -> Result<FoundTrade, ApiError> {
     let trade_id = TradeId::new(trade_id.as_bytes());
     let trade_id = trade_id.ok_or_else(|| ApiError::invalid(TradeRejection::InvalidTradeId))?;
     let trade_date = trade_date.map(parse_trade_date).transpose().map_err(ApiError::invalid)?;
@@ -79,6 +99,10 @@ pub(super) async fn find_trade(
         let search = move |books: &Books| search_pending(books, member, trade_id, trade_date);
         found.extend(node.scan_books_for_read(search).await);
     }
+    let queued_dates = match requires_row_index && (found.is_empty() || trade_date.is_none()) {
+        true => queued_dates?,
+        false => queued_dates.unwrap_or_default(),
+    };
     // The sort is stable, so of two answers for one date the network's remains.
     found.sort_by_key(|trade| trade.trade_date);
     found.dedup_by_key(|trade| trade.trade_date);

@@ -83,6 +83,7 @@ pub(crate) async fn withdraw_rows(
 ) -> Result<FxHashSet<TradeSubject>, MemberError> {
     let (mut submission, caller) = Submission::new(rows.len(), arrival);
     let subjects = context.outbox.update(|state| {
+        state.check_row_index()?;
         let (mut subjects, caller) = (FxHashSet::default(), caller);
         for (index, row) in rows.iter().enumerate() {
             if state.unanswered.has_row(row) {
@@ -90,8 +91,8 @@ pub(crate) async fn withdraw_rows(
                 subjects.insert(row.subject);
             }
         }
-        Arc::new(subjects)
-    });
+        Ok::<_, MemberError>(Arc::new(subjects))
+    })?;
     let send_repeatedly = async {
         loop {
             send_ahead(context, subjects.clone(), RowScope::All).await;

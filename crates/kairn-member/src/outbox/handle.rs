@@ -244,11 +244,16 @@ impl Outbox {
         })
     }
 
-    /// Returns those of `dates` on which a row with `key` has no answer.
-    pub fn list_queued_dates(&self, key: TradeKey, dates: &[TradeDate]) -> Vec<TradeDate> {
+    /// Returns those of `dates` on which a row with `key` has no answer. It fails while the rows have no index.
+    pub fn list_queued_dates(
+        &self,
+        key: TradeKey,
+        dates: &[TradeDate],
+    ) -> Result<Vec<TradeDate>, MemberError> {
         self.read(|state| {
+            state.check_row_index()?;
             let is_queued = |date| state.unanswered.has_subject(TradeSubject::from_key(date, key));
-            dates.iter().copied().filter(|date| is_queued(*date)).collect()
+            Ok(dates.iter().copied().filter(|date| is_queued(*date)).collect())
         })
     }
 

@@ -136,6 +136,16 @@ impl OutboxState {
                 || self.open.values().any(|open| open.is_inherited))
     }
 
+    /// Fails if `unanswered` may lack a row: from [`Self::fail_requests`] or a start, until
+    /// [`Self::finish_takeover`]. The role can be `Active` during that time.
+    pub(super) fn check_row_index(&self) -> Result<(), MemberError> {
+        let is_indexed = self.check_active().is_ok() && !self.has_inherited_trades();
+        if is_indexed || self.count_trades() == 0 {
+            return Ok(());
+        }
+        self.role.check_active().and(Err(MemberError::OutboxNotIndexed))
+    }
+
     /// Returns whether the stream has shown a claim that this node's role does not reflect yet. The
     /// outbox may then hold trades that another node has got an answer for.
     pub fn is_role_outdated(&self) -> bool {
