@@ -1,6 +1,6 @@
 # F325: a cancellation that withdraws a queued trade waits 30 s at a key rotation, and then has an unknown outcome
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F318](bug-F318-hold-waits-for-replaced-node.md) found it. That fix is incomplete, and this is no regression. It is minor, and needs no fault.
 
@@ -11,8 +11,11 @@ With continuous cancellations, all 4 threads were blocked within 24 rotations. T
 **Cause.** `QueuedTrades::withdraw_selected` (`kairn-member/src/api/queued_trades.rs`) calls `wait_for_log_end` under a plain `timeout`. The rotation stops that node, so its cursor never advances.
 By the code, `ExpiredAnswers::merge_acks` (`api/expired_trades.rs`) and `check_repeated_rows` (`released_conflicts.rs`) wait in the same way, until the submission's timeout.
 
-**Proposed fix.** Let `Context::wait_for_log_end` return `MemberError::Stopped` once the node stops, or use `wait_while_running` in these callers. `withdraw_selected` must keep `outcome_unknown`.
+**Fix.** All three waits end when the node stops (`run_until_stopped` in `api/freshness.rs`), with the result that they had at their timeout: 504 for the withdrawal, `unknown` for the expired row, and 503 for the repeated submission.
+The withdrawal's outcome stays unknown, because only the books show whether a trade with that id was accepted meanwhile. The caller must still repeat the request, which the Python client does itself.
 
-**Why it is open.** No fix was attempted: it was found too late to test a change of a wait that every write shares. A repeat of the request succeeds.
+**Rejected.** Ending `Context::wait_for_log_end` itself: the node's own tasks share it, and `check_repeated_rows` also waits elsewhere.
 
-**Test.** `tests/known_issues/test_cancellation_at_key_rotation.py`, a race.
+**Cost.** None.
+
+**Test.** The three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, ten cancellations got their 504 within 1.5 s. The previous program took 30 s.

@@ -9,7 +9,7 @@ use kairn_protocol::{Instruction, TradeAck, TradeDate, TradeNumber, TradeRejecti
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, timeout_at};
 
-use super::instructions::send_instructions;
+use super::{freshness::run_until_stopped, instructions::send_instructions};
 use crate::{BookedTrade, Books, MemberNode, NewTrade, PendingTrade, request_order::RequestStart};
 
 const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
@@ -116,8 +116,10 @@ impl ExpiredAnswers {
         let rejected = (0..trades.len()).filter(|index| acks[*index] == Some(OUTSIDE_WINDOW));
         let rejected = Vec::from_iter(rejected.map(|index| (index, trades[index])));
         if !rejected.is_empty() {
-            match timeout_at(extend_deadline(deadline), node.context().wait_for_log_end()).await {
-                Ok(Ok(_)) => {
+            let caught_up =
+                timeout_at(extend_deadline(deadline), node.context().wait_for_log_end());
+            match run_until_stopped(node, caught_up).await {
+                Some(Ok(Ok(_))) => {
                     let rows = ExpiredRows(find_verdicts(node, rejected).await);
                     self.0.extend(rows.answer_rows(node, request, deadline).await.0);
                 }

@@ -10,18 +10,25 @@ use crate::MemberNode;
 /// How long a response waits for the books.
 pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns `None` after `duration`, or once `node` has stopped. A key rotation stops it, and its books
-/// then no longer advance.
+/// Returns `None` once `node` has stopped. A key rotation stops it, and its books then no longer advance.
+pub(super) async fn run_until_stopped<T>(
+    node: &MemberNode,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        result = future => Some(result),
+        _ = node.wait_for_failure() => None,
+    }
+}
+
+/// Like [`run_until_stopped`], and also returns `None` after `duration`.
 pub(super) async fn wait_while_running<T>(
     node: &MemberNode,
     duration: Duration,
     future: impl Future<Output = T>,
 ) -> Option<T> {
-    tokio::select! {
-        biased;
-        result = timeout(duration, future) => result.ok(),
-        _ = node.wait_for_failure() => None,
-    }
+    run_until_stopped(node, timeout(duration, future)).await?.ok()
 }
 
 /// Lets the books catch up, so that the caller's next read shows the effect of its commands. If they

@@ -2,20 +2,23 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use axum::{Extension, extract::State, http::HeaderMap, response::IntoResponse};
+use axum::{Extension, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
 use futures::future::join3;
-use kairn_protocol::{BatchId, Command};
-use tokio::time::{sleep, timeout};
+use kairn_protocol::{BatchId, Command, TradeAck, TradeRejection};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ApiState,
     commands::{IDEMPOTENCY_KEY_HEADER, execute_command},
-    error::{ApiError, JsonBody},
+    error::{ApiError, JsonBody, Query},
+    expired_trades::ExpiredRows,
+    failback_tests::{assert_status, create_row},
     freshness::CATCH_UP_TIMEOUT,
-    queued_trades::wait_for_accepted_trades,
+    queued_trades::{QueuedTrades, SelectedTrade, wait_for_accepted_trades},
     scan_tests::start_buyer,
     state::NETWORK_TIMEOUT,
     statements::wait_for_archive,
+    submission::{FIRST_TOKEN_HEADER, submit_trades},
     types::{CommandRequest, U64, U128},
 };
 use crate::{MemberNode, node_fixture::*};
@@ -89,20 +92,76 @@ async fn waits_for_the_books_and_the_archive_end_when_the_node_stops() {
     assert!(timeout(LAG_DURATION, &mut archive_wait).await.is_err());
     let books_guard = node.context().books.read().await;
     node.execute_command(create_withdrawal(1), None).await.unwrap();
-    let mut waits =
-        pin!(join3(state.get_current_node(), wait_for_accepted_trades(&node), archive_wait));
-    assert!(timeout(LAG_DURATION, &mut waits).await.is_err());
-    let (results, ()) = tokio::join!(
-        async {
-            let results = timeout(LAG_DURATION, waits).await;
-            drop(books_guard);
-            results
-        },
-        node.shut_down()
-    );
-    let (current_node, accepted_trades, is_archived) = results.expect("a wait outlived the node");
+    let waits = join3(state.get_current_node(), wait_for_accepted_trades(&node), archive_wait);
+    let (current_node, accepted_trades, is_archived) =
+        stop_node_during(&node, books_guard, waits).await;
     for error in [current_node.err().unwrap(), accepted_trades.unwrap_err()] {
         assert_eq!(error.into_response().status(), 503);
     }
     assert!(!is_archived);
+}
+
+/// Stops `node` while `request` waits for the books, which `books_guard` blocks. Returns its result.
+async fn stop_node_during<T>(
+    node: &MemberNode,
+    books_guard: impl Sized,
+    request: impl Future<Output = T>,
+) -> T {
+    let mut request = pin!(request);
+    assert!(timeout(LAG_DURATION, &mut request).await.is_err());
+    let (result, ()) = tokio::join!(
+        async {
+            let result = timeout(LAG_DURATION, request).await;
+            drop(books_guard);
+            result
+        },
+        node.shut_down()
+    );
+    result.expect("a wait outlived the node")
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_of_a_queued_trade_ends_when_the_node_stops() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    node.execute_command(create_withdrawal(1), None).await.unwrap();
+    // The selected trade's row has its answer already.
+    let (rows, start) = (QueuedTrades::default(), state.order.start_request(None));
+    let mut selection = vec![Ok(SelectedTrade::Queued(create_row(false).to_subject()))];
+    let withdrawal = rows.withdraw_selected(&node, start, None, &mut selection);
+    assert_status(stop_node_during(&node, books_guard, withdrawal).await, 504);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_for_an_expired_row_ends_when_the_node_stops() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    node.execute_command(create_withdrawal(1), None).await.unwrap();
+    let request = (&[create_row(false)][..], true, state.order.start_request(None));
+    let deadline = Instant::now() + NETWORK_TIMEOUT;
+    let answers = ExpiredRows::default().answer_rows(&node, request, deadline).await;
+    let mut acks = vec![Some(TradeAck::Rejected(TradeRejection::DateOutsideWindow))];
+    let merge = answers.merge_acks(&node, request, &mut acks, deadline);
+    assert!(stop_node_during(&node, books_guard, merge).await.contains(&0));
+    assert_eq!(acks, [None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_submission_ends_when_the_node_stops() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    node.execute_command(create_withdrawal(1), None).await.unwrap();
+    let mut headers = HeaderMap::new();
+    headers.insert(FIRST_TOKEN_HEADER, "token-of-another-process".parse().unwrap());
+    let trade = serde_json::json!({
+        "trade_id": "T", "trade_date": create_row(false).trade_date.to_string(),
+        "buyer": get_bic(BUYER), "seller": get_bic(SELLER),
+        "isin": ISIN, "quantity": "1", "amount": "10",
+    });
+    let body = Body::from(serde_json::json!({ "trades": [trade] }).to_string());
+    let parameters = Query(serde_json::from_str("{}").unwrap());
+    let start = Extension(state.order.start_request(None));
+    let submission = submit_trades(State(state.clone()), parameters, start, headers, body);
+    assert_status(stop_node_during(&node, books_guard, submission).await, 503);
+    assert_eq!(node.get_outbox_status().trade_count, 0);
 }

@@ -5,7 +5,6 @@
 
 use kairn_protocol::{MemberId, RULES_5, TradeDate, TradeId, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::timeout;
 
 use super::{error::ApiError, freshness::wait_while_running, state::NETWORK_TIMEOUT};
 use crate::{
@@ -92,9 +91,10 @@ impl QueuedTrades {
             let withdrawn = withdraw_rows(context, rows, start.arrival).await?;
             context.wait_for_log_end().await.map(|_| withdrawn)
         };
-        let result = timeout(NETWORK_TIMEOUT, withdrawal).await.map_err(|_| {
-            ApiError::outcome_unknown("some queued trades have no answer; repeat the request")
-        })?;
+        let result =
+            wait_while_running(node, NETWORK_TIMEOUT, withdrawal).await.ok_or_else(|| {
+                ApiError::outcome_unknown("some queued trades have no answer; repeat the request")
+            })?;
         let withdrawn = result.map_err(ApiError::outcome_unknown)?;
         let pending =
             node.scan_books(move |books| find_numbers(books, &subjects, counterparty)).await;

@@ -27,7 +27,7 @@ use super::{
     earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
     expired_trades::{ExpiredRows, UNKNOWN_REASON},
-    freshness::wait_for_own_commands,
+    freshness::{run_until_stopped, wait_for_own_commands},
     names::Names,
     padded_ids::REJECTION_REASON,
     responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
@@ -92,7 +92,8 @@ pub(super) async fn submit_trades(
     let deadline = Instant::now() + timeout;
     let holds_conflicts = parameters.holds_conflicts.unwrap_or(node.holds_conflicts());
     if holds_conflicts {
-        check_repeated_rows(node.context(), &rows.trades, start, timeout).await?;
+        let check = check_repeated_rows(node.context(), &rows.trades, start, timeout);
+        run_until_stopped(&node, check).await.ok_or(MemberError::BooksBehind)??;
     }
     let expired = ExpiredRows::find_rows(&node, &rows.trades).await;
     let other_trades = expired.list_other_trades(&rows.trades);
