@@ -16,7 +16,7 @@ use super::{
     ApiState,
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
-    freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands},
+    freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands, wait_while_running},
     id_holds::{ID_SKIPPED, has_rules_5},
     names::Names,
     projection::find_shortfall,
@@ -57,11 +57,13 @@ pub(super) async fn execute_command(
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
     let deadline = Instant::now() + NETWORK_TIMEOUT;
+    let execution = execute_request(&state, &node, (key, start), &request);
     let receipt =
-        timeout_at(deadline, execute_request(&state, &node, (key, start), &request)).await;
-    let receipt = receipt.map_err(|_| {
-        ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
-    })??;
+        wait_while_running(&node, NETWORK_TIMEOUT, execution).await.ok_or_else(|| {
+            ApiError::outcome_unknown(
+                "no answer yet; repeat the request with the same Idempotency-Key",
+            )
+        })??;
     wait_for_own_commands(&node).await;
     if let CommandRequest::Withdraw { asset, .. } = request {
         // Any other code could make the caller withdraw again with a new key.

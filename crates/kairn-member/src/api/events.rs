@@ -16,6 +16,7 @@ use kairn_protocol::{
     decode_events,
 };
 use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 use super::{
@@ -23,6 +24,7 @@ use super::{
     carried_positions::find_full_positions,
     cursor::Cursor,
     error::{ApiError, Query},
+    freshness::run_until_stopped,
     names::{Names, describe_numbers, describe_roll_reason},
     state::NETWORK_TIMEOUT,
     types::{EventPage, EventView, InstructionKind, RolledTrades, U64, U128},
@@ -64,15 +66,33 @@ pub(super) async fn list_events(
     if wait_ms > MAX_WAIT_MS {
         return Err(ApiError::invalid(format!("wait_ms must be at most {MAX_WAIT_MS}")));
     }
-    let node = state.get_node()?;
     let after = Cursor::from(after);
-    run_with_timeout(check_foreign_cursor(&node, after)).await?;
-    let advanced = node.context().wait_for_progress(|progress| progress.cursor > after.log_index);
-    if tokio::time::timeout(Duration::from_millis(wait_ms), advanced).await.is_err() {
+    let Some(node) = wait_for_events(&state, after, Duration::from_millis(wait_ms)).await? else {
         let page = EventPage { events: Vec::new(), next_cursor: after.into() };
         return Ok(Json(page).into_response());
-    }
+    };
     state.read_responses.run_handler(build_response(state.clone(), node, after)).await
+}
+
+/// Returns the node once its books are past `after`, or `None` after `duration`. At a key rotation, the
+/// wait continues on the next node.
+async fn wait_for_events(
+    state: &ApiState,
+    after: Cursor,
+    duration: Duration,
+) -> Result<Option<MemberNode>, ApiError> {
+    let (mut node, deadline) = (state.get_node()?, Instant::now() + duration);
+    loop {
+        run_with_timeout(check_foreign_cursor(&node, after)).await?;
+        let advanced = node.context().wait_for_progress(|it| it.cursor > after.log_index);
+        if let Some(result) = run_until_stopped(&node, timeout_at(deadline, advanced)).await {
+            return Ok(result.is_ok().then_some(node));
+        }
+        match timeout_at(deadline, state.wait_for_current_node()).await {
+            Ok(next_node) => node = next_node,
+            Err(_) => return Ok(None),
+        }
+    }
 }
 
 async fn run_with_timeout<T>(

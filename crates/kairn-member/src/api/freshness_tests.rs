@@ -2,15 +2,24 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use axum::{Extension, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
+use axum::{
+    Extension,
+    body::{Body, to_bytes},
+    extract::State,
+    http::HeaderMap,
+    response::{IntoResponse, Response},
+};
 use futures::future::join3;
-use kairn_protocol::{BatchId, Command, TradeAck, TradeRejection};
+use kairn_protocol::{BatchId, Command, LogIndex, TradeAck, TradeRejection};
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ApiState,
     commands::{IDEMPOTENCY_KEY_HEADER, execute_command},
+    cursor::Cursor,
     error::{ApiError, JsonBody, Query},
+    events::list_events,
     expired_trades::ExpiredRows,
     failback_tests::{assert_status, create_row},
     freshness::CATCH_UP_TIMEOUT,
@@ -19,7 +28,7 @@ use super::{
     state::NETWORK_TIMEOUT,
     statements::wait_for_archive,
     submission::{FIRST_TOKEN_HEADER, submit_trades},
-    types::{CommandRequest, U64, U128},
+    types::{CommandRequest, EventPage, U64, U128},
 };
 use crate::{MemberNode, node_fixture::*};
 
@@ -153,15 +162,50 @@ async fn repeated_submission_ends_when_the_node_stops() {
     node.execute_command(create_withdrawal(1), None).await.unwrap();
     let mut headers = HeaderMap::new();
     headers.insert(FIRST_TOKEN_HEADER, "token-of-another-process".parse().unwrap());
-    let trade = serde_json::json!({
+    let submission = submit_row(&state, headers, None);
+    assert_status(stop_node_during(&node, books_guard, submission).await, 503);
+    assert_eq!(node.get_outbox_status().trade_count, 0);
+}
+
+async fn submit_row(
+    state: &Arc<ApiState>,
+    headers: HeaderMap,
+    timeout_ms: Option<u32>,
+) -> Result<Response, ApiError> {
+    let trade = json!({
         "trade_id": "T", "trade_date": create_row(false).trade_date.to_string(),
         "buyer": get_bic(BUYER), "seller": get_bic(SELLER),
         "isin": ISIN, "quantity": "1", "amount": "10",
     });
-    let body = Body::from(serde_json::json!({ "trades": [trade] }).to_string());
-    let parameters = Query(serde_json::from_str("{}").unwrap());
+    let body = Body::from(json!({ "trades": [trade] }).to_string());
+    let parameters = Query(serde_json::from_value(json!({ "timeout_ms": timeout_ms })).unwrap());
     let start = Extension(state.order.start_request(None));
-    let submission = submit_trades(State(state.clone()), parameters, start, headers, body);
-    assert_status(stop_node_during(&node, books_guard, submission).await, 503);
-    assert_eq!(node.get_outbox_status().trade_count, 0);
+    submit_trades(State(state.clone()), parameters, start, headers, body).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn command_that_waits_for_a_claim_ends_when_the_node_stops() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    node.context().role.state.send_modify(|role| role.claim_index = LogIndex::MAX);
+    assert_status(stop_node_during(&node, (), withdraw_cash(&state)).await, 504);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_poll_continues_on_the_next_node() {
+    let (mut fixture, node, state) = start_idle_buyer().await;
+    let books_guard = node.context().books.read().await;
+    let after = U128::from(Cursor::from_books(&node, &books_guard));
+    let parameters = serde_json::from_value(json!({ "after": after, "wait_ms": 60_000 })).unwrap();
+    let mut poll = pin!(list_events(State(state.clone()), Query(parameters)));
+    assert!(timeout(LAG_DURATION, &mut poll).await.is_err());
+    *state.node.lock() = None;
+    tokio::join!(node.shut_down(), async {
+        node.wait_for_failure().await;
+        drop(books_guard);
+    });
+    assert!(timeout(LAG_DURATION, &mut poll).await.is_err());
+    *state.node.lock() = Some(fixture.start_node(BUYER).await);
+    let response = timeout(LAG_DURATION, poll).await.expect("the poll outlived the node").unwrap();
+    let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    assert_ne!(serde_json::from_slice::<EventPage>(&body).unwrap().next_cursor, after);
 }
