@@ -184,6 +184,18 @@ async fn submit_row(
 }
 
 #[tokio::test(start_paused = true)]
+async fn submission_with_timeout_0_waits_for_an_earlier_submission() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let submission_guard = node.context().outbox.lock_submissions().await;
+    let (result, ()) = tokio::join!(submit_row(&state, HeaderMap::new(), Some(0)), async {
+        sleep(Duration::from_millis(100)).await;
+        drop(submission_guard);
+    });
+    result.unwrap();
+    assert_eq!(node.get_outbox_status().trade_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn command_that_waits_for_a_claim_ends_when_the_node_stops() {
     let (_fixture, node, state) = start_idle_buyer().await;
     node.context().role.state.send_modify(|role| role.claim_index = LogIndex::MAX);

@@ -46,7 +46,7 @@ pub(super) const FIRST_TOKEN_HEADER: &str = "First-Order-Token";
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
 const UNBUDGETED_BYTES: usize = 256 << 10;
-/// How long a request waits for room in a full outbox.
+/// How long a request waits for room in a full outbox, or for earlier submissions.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
 /// The most bytes of an invalid trade id that its result repeats.
 const MAX_ECHOED_ID_BYTES: usize = 128;
@@ -99,7 +99,12 @@ pub(super) async fn submit_trades(
     let other_trades = expired.list_other_trades(&rows.trades);
     let queued_trades = other_trades.as_deref().unwrap_or(&rows.trades);
     let queued = node.submit_request(queued_trades, Some(holds_conflicts), start);
-    let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
+    // With room in the outbox, the request waits only for earlier submissions.
+    let queueing_time = match node.context().outbox.has_room(queued_trades.len())? {
+        true => MAX_QUEUEING_TIME,
+        false => timeout.min(MAX_QUEUEING_TIME),
+    };
+    let Ok(submission) = tokio::time::timeout(queueing_time, queued).await else {
         let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));
         return Err(ApiError::outbox_full(message));
     };

@@ -148,15 +148,25 @@ impl Outbox {
         start: RequestStart,
     ) -> Result<Submission, MemberError> {
         let _guard = self.submission_lock.lock().await;
-        let has_room = |state: &OutboxState| {
-            let trade_count = state.count_unsigned_trades() + trades.len().min(MAX_QUEUED_TRADES);
-            let is_disk_current = state.records.byte_count() < MAX_UNWRITTEN_BYTES;
-            state.check_active().map(|()| trade_count <= MAX_QUEUED_TRADES && is_disk_current)
-        };
-        while !self.read(has_room)? {
+        while !self.has_room(trades.len())? {
             self.room_available.notified().await;
         }
         self.push_trades(trades, holds_conflicts, start)
+    }
+
+    /// Returns whether the limits allow a submission of `row_count` trades now.
+    pub fn has_room(&self, row_count: usize) -> Result<bool, MemberError> {
+        self.read(|state| {
+            let trade_count = state.count_unsigned_trades() + row_count.min(MAX_QUEUED_TRADES);
+            let is_disk_current = state.records.byte_count() < MAX_UNWRITTEN_BYTES;
+            state.check_active().map(|()| trade_count <= MAX_QUEUED_TRADES && is_disk_current)
+        })
+    }
+
+    /// Delays further submissions, as one in progress does.
+    #[cfg(test)]
+    pub async fn lock_submissions(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.submission_lock.lock().await
     }
 
     /// Like [`Self::submit_trades`], but ignores the limits.
