@@ -18,4 +18,4 @@ The withdrawal's outcome stays unknown, because only the books show whether a tr
 
 **Cost.** None.
 
-**Test.** The three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, ten cancellations got their 504 within 1.5 s. The previous program took 30 s.
+**Test.** The three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, 20 cancellations got their 504 within 2 s. The previous program took 30 s.

@@ -24,4 +24,4 @@ The request gets `not_active` or 503. Three other searches had the same mistake,
 
 **Cost.** The caller repeats such a request.
 
-**Test.** `kairn-member/src/api/failback_tests.rs`. The original race on real processes, with 12 failbacks, gave four 503 responses and no wrong one. The previous program failed it in the same run.
+**Test.** `kairn-member/src/api/failback_tests.rs`. Two runs of the original race on real processes, with 12 failbacks each, gave nine 503 responses and no wrong one. The previous program failed it.

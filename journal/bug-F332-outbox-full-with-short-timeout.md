@@ -14,4 +14,4 @@ A model checking an earlier tester's lead reproduced it. It is minor, and needs 
 
 **Cost.** The response can come up to 1 s after `timeout_ms`.
 
-**Test.** `submission_with_timeout_0_waits_for_an_earlier_submission` in `kairn-member/src/api/freshness_tests.rs`.
+**Test.** `submission_with_timeout_0_waits_for_an_earlier_submission` in `kairn-member/src/api/freshness_tests.rs`. The same load on real processes then got no 429.
