@@ -13,6 +13,6 @@ It would have paid for the chain, so `has_covered_chain` concludes that a counte
 
 **Fix.** Only the cover of a batch that had the backlog shows a covered chain.
 
-**Cost.** After an overlapping batch that changed the member's balances, the figures lack what [F186](bug-F186-unrelated-shortfall-hides-another.md) adds, until a batch with the backlog settles.
+**Cost.** After an overlapping batch that changed the member's balances, the figures lack what [F186](bug-F186-unrelated-shortfall-hides-another.md) adds, until a batch with the backlog settles. The fix of [F322](bug-F322-shortfall-vanishes-after-overlap.md) removed that.
 
 **Test.** `tests/regressions/test_deposit_during_overlap.py`.

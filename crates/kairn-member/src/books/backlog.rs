@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{Arc, Weak},
 };
 
@@ -35,6 +36,13 @@ impl Backlog {
 
     pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         self.0.values().map(|table| &**table)
+    }
+
+    pub(super) fn iter_tables_in(
+        &self,
+        batch_ids: RangeInclusive<BatchId>,
+    ) -> impl Iterator<Item = &TradeTable> {
+        self.0.range(batch_ids).map(|(_, table)| &**table)
     }
 
     pub(super) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {

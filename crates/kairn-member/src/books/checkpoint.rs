@@ -14,6 +14,7 @@ use super::{
     requests::EarlyRequests,
     shortfalls::{BatchCover, ShortageReasons},
     trade_table::MatchState,
+    tried_batches::TriedBatch,
 };
 use crate::signers::SignerHistory;
 
@@ -57,13 +58,20 @@ pub struct CheckpointExtension {
     pub(super) backlog_source: Option<(TradeDate, BatchId)>,
     /// Present only from rules 4.
     pub(super) shortage_reasons: Option<ShortageReasons>,
-    /// The cover of the last informative batch, if `settled_batch` lacked the backlog. Otherwise the stream
-    /// rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
+    /// The cover of the last informative batch, if `settled_batch` lacked the backlog or `tried_batches` has
+    /// an item. Otherwise the stream rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
     #[serde(
         deserialize_with = "kairn_protocol::read_optional_end",
         skip_serializing_if = "Option::is_none"
     )]
     pub(super) last_cover: Option<Arc<BatchCover>>,
+    /// The last batch with the backlog, unless `last_cover` is its cover, and the recent batches without the
+    /// backlog whose rolled trades no batch carries yet. Empty before rules 4.
+    #[serde(
+        deserialize_with = "kairn_protocol::read_optional_end",
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub(super) tried_batches: Vec<TriedBatch>,
 }
 
 impl Checkpoint {

@@ -28,6 +28,7 @@ mod rolled_trades;
 mod settlement;
 mod shortfalls;
 mod trade_table;
+mod tried_batches;
 mod verification;
 mod views;
 

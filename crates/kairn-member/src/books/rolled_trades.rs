@@ -4,6 +4,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::{Arc, Weak},
 };
 
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Backlog, Books, PendingTrade, TradeInstructions, TradeTable,
     shortfalls::{BatchCover, ShortageReasons, is_shortage},
+    tried_batches::TriedBatch,
 };
 
 /// The search for a covered chain tries this many sets of an instrument's purchases, and of its sales.
@@ -60,6 +62,19 @@ pub struct RolledTrades {
     daily_cash_paid: u64,
     rules_version: u32,
     has_batch_shortfall: bool,
+    /// They change only with `cover`.
+    tried_batches: Vec<TriedBatch>,
+}
+
+/// A batch's cover, and the rolled trades to compare with it.
+struct Comparison<'a> {
+    cover: &'a BatchCover,
+    cash_cap: u64,
+    /// The batches that acknowledged the trades.
+    batch_ids: RangeInclusive<BatchId>,
+    /// Whether the batch of `cover` tried its own and the carried ones among those trades.
+    is_tried: bool,
+    has_batch_shortfall: bool,
 }
 
 /// Identifies the data of a [`RolledTrades`]: [`Arc::make_mut`] moves a value that has a [`Weak`].
@@ -92,6 +107,7 @@ impl Books {
             cover,
             rules_version: self.settled_rules_version,
             has_batch_shortfall: !self.shortfalls().is_empty(),
+            tried_batches: self.checkpoint.extension.tried_batches.clone(),
         }
     }
 }
@@ -167,13 +183,14 @@ impl RolledTrades {
         }
     }
 
-    /// Returns the trades that are not withheld, and that rolled for a reason that `is_counted` accepts.
+    /// Returns the trades of `batch_ids` that are not withheld, and whose reason `is_counted` accepts.
     fn iter_counted(
         &self,
         conditions: &NetworkConditions,
+        batch_ids: &RangeInclusive<BatchId>,
         is_counted: fn(RollReason) -> bool,
     ) -> impl Iterator<Item = (&TradeTable, usize)> {
-        let tables = self.backlog.iter_tables();
+        let tables = self.backlog.iter_tables_in(batch_ids.clone());
         let rows = tables.flat_map(|table| {
             table.iter_indexes(|state| !state.is_unmatched()).map(move |index| (table, index))
         });
@@ -198,11 +215,42 @@ impl RolledTrades {
         let Some(cover) = self.cover.as_deref().filter(|_| !is_suspended) else {
             return CurrentShortfalls::default();
         };
+        // Only a batch that tried a trade shows that its receipts do not count.
+        let find_blocked = |batch: &TriedBatch| {
+            let comparison = Comparison {
+                cover: &batch.cover,
+                cash_cap: batch.cover.get_batch_cap(AssetId::CASH),
+                batch_ids: batch.get_batch_ids(),
+                is_tried: true,
+                has_batch_shortfall: batch.has_shortfall,
+            };
+            self.compare_cover(conditions, comparison, BTreeSet::new()).blocked_instruments
+        };
+        let tried_batches = self.tried_batches.iter().filter(|it| it.cover.is_authorised());
+        let comparison = Comparison {
+            cover,
+            cash_cap: cover.choose_cash_cap(self.daily_cash_paid, decide_cash_cap),
+            batch_ids: BatchId(0)..=BatchId(u64::MAX),
+            is_tried: cover.has_backlog,
+            has_batch_shortfall: self.has_batch_shortfall,
+        };
+        self.compare_cover(conditions, comparison, tried_batches.flat_map(find_blocked).collect())
+    }
+
+    /// `known_blocked` has the instruments that other batches show to be blocked.
+    fn compare_cover(
+        &self,
+        conditions: &NetworkConditions,
+        comparison: Comparison,
+        known_blocked: BTreeSet<AssetId>,
+    ) -> CurrentShortfalls {
+        let Comparison { cover, cash_cap, ref batch_ids, has_batch_shortfall, .. } = comparison;
         let mut has_tried_trades = self.rules_version < RULES_4;
         let mut instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
-        for (table, index) in self.iter_counted(conditions, RollReason::is_own_shortage) {
+        for (table, index) in self.iter_counted(conditions, batch_ids, RollReason::is_own_shortage)
+        {
             let is_in_batch = table.get_number(index).batch_id() == cover.batch_id;
-            let is_tried = cover.has_backlog && (table.is_carried(index) || is_in_batch);
+            let is_tried = comparison.is_tried && (table.is_carried(index) || is_in_batch);
             has_tried_trades |= is_tried;
             let terms = table.get_terms(index);
             instruments.entry(terms.instrument).or_default().add_trade(terms, is_tried);
@@ -211,7 +259,6 @@ impl RolledTrades {
             return CurrentShortfalls::default();
         }
 
-        let cash_cap = cover.choose_cash_cap(self.daily_cash_paid, decide_cash_cap);
         let compute_own = |blocked_instruments: BTreeSet<_>| {
             let net = sum_positions(&instruments, &blocked_instruments);
             let (amounts, reasons) = cover.compute_shortfalls(cash_cap, &net);
@@ -225,7 +272,8 @@ impl RolledTrades {
             let cash = cover.compute_remaining_cover(AssetId::CASH);
             let blocked = instruments.iter().filter(|(asset, trades)| {
                 let quantity = cover.compute_remaining_cover(**asset);
-                trades.has_covered_chain(Credits { cash, quantity })
+                known_blocked.contains(asset)
+                    || trades.has_covered_chain(Credits { cash, quantity })
             });
             return compute_own(blocked.map(|(asset, _)| *asset).collect());
         }
@@ -233,7 +281,7 @@ impl RolledTrades {
         let mut all_instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
         if !conditions.is_readmission_enabled {
             // A trade whose reason names the counterparty counts in the member's position too.
-            for (table, index) in self.iter_counted(conditions, is_shortage) {
+            for (table, index) in self.iter_counted(conditions, batch_ids, is_shortage) {
                 let terms = table.get_terms(index);
                 all_instruments.entry(terms.instrument).or_default().add_trade(terms, false);
             }
@@ -253,7 +301,8 @@ impl RolledTrades {
             shortfalls
         };
         let shortfalls = compute_all(true);
-        if shortfalls.amounts.is_empty() && !self.has_batch_shortfall && has_tried_trades {
+        let was_covered = !has_batch_shortfall && has_tried_trades || !known_blocked.is_empty();
+        if shortfalls.amounts.is_empty() && was_covered {
             // The net of the trades was covered, and yet they rolled.
             return compute_all(false);
         }

@@ -1,6 +1,8 @@
 //! Books a certified statement.
 
-use kairn_protocol::{CertifiedStatement, LogIndex, TradeDate};
+use std::sync::Arc;
+
+use kairn_protocol::{CertifiedStatement, LogIndex, RULES_4, TradeDate};
 
 use super::{
     Books, BooksError, BooksUpdate, StatementRecord,
@@ -65,11 +67,19 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        let has_backlog = verified.cover.has_backlog;
-        if verified.shortfalls.is_some() || verified.cover.is_informative() {
-            self.last_cover = Some(verified.cover.into());
+        let (cover, is_rules_4) = (Arc::new(verified.cover), result.rules_version >= RULES_4);
+        let has_backlog = cover.has_backlog;
+        let has_new_uncovered =
+            is_rules_4 && verified.outcomes.new_rolled.iter().any(|it| it.1.is_own_shortage());
+        if verified.shortfalls.is_some() || cover.is_informative() || has_new_uncovered {
+            if is_rules_4 {
+                self.update_tried_batches(&cover);
+            }
+            self.last_cover = Some(cover);
         }
-        checkpoint.extension.last_cover = self.last_cover.clone().filter(|_| !has_backlog);
+        let checkpoint = &mut self.checkpoint;
+        let is_cover_stored = !has_backlog || !checkpoint.extension.tried_batches.is_empty();
+        checkpoint.extension.last_cover = self.last_cover.clone().filter(|_| is_cover_stored);
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
         }

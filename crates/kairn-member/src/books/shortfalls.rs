@@ -14,7 +14,7 @@ use super::{
 
 /// The most batches that follow a trade's own before one can carry it. A batch that is in flight with
 /// the trade's may carry the backlog, and the next one to do so freezes after that has settled.
-const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
+pub(super) const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
 
 /// The further cover that each asset needs, and why.
 pub(super) type Shortfalls = (Vec<(AssetId, u128)>, Option<ShortageReasons>);
@@ -169,7 +169,7 @@ pub(super) fn is_shortage(reason: RollReason) -> bool {
     reason.is_own_shortage() || reason.is_counterparty_shortage()
 }
 
-fn is_own_shortage(reason: Option<RollReason>) -> bool {
+pub(super) fn is_own_shortage(reason: Option<RollReason>) -> bool {
     reason.is_some_and(RollReason::is_own_shortage)
 }
 

@@ -362,6 +362,127 @@ fn member_that_is_short_only_between_two_exclusions_has_a_shortfall() {
     assert_eq!(settle_with_deposits(&network, &current.amounts), []);
 }
 
+const SHORT_BUYER: MemberId = MemberId(3);
+
+fn submit_trade(
+    network: &mut Network,
+    parties: [MemberId; 2],
+    instrument: u32,
+    amount: u64,
+) -> TradeNumber {
+    let ([buyer, counterparty], instrument) = (parties, AssetId(instrument));
+    let terms = TradeTerms { side: Side::Buy, counterparty, instrument, quantity: 1, amount };
+    network.submit_trade(buyer, terms).unwrap()
+}
+
+/// Runs batches with `depth` frozen at a time, each with a sale of the dealer. In the one at `first_index`, the
+/// dealer is short only between two exclusions.
+fn check_shortfall_between_exclusions(mut network: Network, depth: usize, first_index: usize) {
+    for (member, asset, amount) in [
+        (DEALER, 0, 1000),
+        (DEALER, 1, 1),
+        (DEALER, 3, 100),
+        (SELLER, 1, 1),
+        (CUSTOMER, 0, 1000),
+        (SHORT_BUYER, 2, 1),
+    ] {
+        network.deposit(member, AssetId(asset), amount);
+    }
+    let mut checkpoints = BTreeSet::new();
+    for index in 0..first_index + 7 {
+        if index == first_index {
+            submit_trade(&mut network, [CUSTOMER, DEALER], 1, 100);
+            submit_trade(&mut network, [SHORT_BUYER, DEALER], 1, 100);
+            submit_trade(&mut network, [DEALER, SELLER], 1, 100);
+            submit_trade(&mut network, [SELLER, SHORT_BUYER], 2, 300);
+        }
+        submit_trade(&mut network, [CUSTOMER, DEALER], 3, 1);
+        freeze_and_authorise(&mut network);
+        let Some(settled_index) = (index + 1).checked_sub(depth) else { continue };
+        settle_batch(&mut network);
+        let books = read_books(&network, DEALER);
+        checkpoints.insert(encode(books.checkpoint()));
+        let expected = Vec::from_iter((settled_index >= first_index).then_some((AssetId(1), 1)));
+        for books in checkpoints.iter().map(|it| load_books(&network, DEALER, it)).chain([books]) {
+            let amounts = compute_current(&network, &books, None).amounts;
+            assert_eq!(amounts, expected, "depth {depth}, batches {first_index}, {settled_index}");
+        }
+    }
+}
+
+#[test]
+fn overlapping_batches_keep_the_shortfall_between_two_exclusions() {
+    for (rules_version, has_earlier_trade) in
+        [(RULES_4, false), (RULES_VERSION, false), (RULES_VERSION, true)]
+    {
+        let parameters = Parameters { is_readmission_enabled: false, ..Parameters::default() };
+        let mut network = Network::with_rules(rules_version, parameters);
+        if has_earlier_trade {
+            // It rolls for the buyer's cash, so the dealer's funding calls carry the backlog.
+            submit_trade(&mut network, [SELLER, DEALER], 3, 5000);
+        }
+        // The limit includes the collecting batch.
+        for depth in 1..limits::MAX_BATCHES_IN_FLIGHT as usize {
+            for first_index in 0..5 {
+                check_shortfall_between_exclusions(network.clone(), depth, first_index);
+            }
+        }
+    }
+}
+
+/// Settles a batch with the backlog, and then one without it that credits the dealer with 1 in cash.
+/// The dealer deposits `deposit` in cash between them. Returns its shortfalls, which a restart keeps.
+fn run_overlapping_batches(mut network: Network, deposit: u64) -> CurrentShortfalls {
+    network.deposit(DEALER, AssetId(3), 1);
+    network.deposit(SELLER, AssetId::CASH, 1);
+    freeze_and_authorise(&mut network);
+    submit_trade(&mut network, [SELLER, DEALER], 3, 1);
+    freeze_and_authorise(&mut network);
+    settle_batch(&mut network);
+    network.deposit(DEALER, AssetId::CASH, deposit);
+    settle_batch(&mut network);
+    let current = compute_current(&network, &read_books(&network, DEALER), None);
+    assert_eq!(compute_current(&network, &restart_books(&network, DEALER), None), current);
+    current
+}
+
+#[test]
+fn batch_without_the_backlog_keeps_a_covered_chain() {
+    let mut network = Network::new(Parameters::default());
+    let run_batches = |network: &mut Network| (0..3).for_each(|_| run_batch(network));
+    submit_trade(&mut network, [DEALER, SELLER], 1, 100);
+    run_batches(&mut network);
+    submit_trade(&mut network, [SHORT_BUYER, DEALER], 1, 110);
+    run_batches(&mut network);
+    // With a second sale the dealer lacks the security, so the first one rolls for that reason.
+    let trade = submit_trade(&mut network, [SHORT_BUYER, DEALER], 1, 120);
+    run_batches(&mut network);
+    network.deposit(SELLER, AssetId(1), 1);
+    run_batches(&mut network);
+    network.execute(DEALER, &Command::Hold { trade });
+    run_batches(&mut network);
+    let current = compute_current(&network, &read_books(&network, DEALER), None);
+    assert_eq!(current.amounts, [(AssetId::CASH, 100), (AssetId(1), 1)]);
+    let amounts = run_overlapping_batches(network, 20).amounts;
+    assert_eq!(amounts, [(AssetId::CASH, 79), (AssetId(1), 1)]);
+}
+
+#[test]
+fn deposit_before_a_batch_without_the_backlog_shows_no_covered_chain() {
+    for (rules_version, is_readmission_enabled) in
+        [(RULES_4, true), (RULES_VERSION, true), (RULES_VERSION, false)]
+    {
+        let parameters = Parameters { is_readmission_enabled, ..Parameters::default() };
+        let mut network = Network::with_rules(rules_version, parameters);
+        network.deposit(SELLER, AssetId(1), 1);
+        network.deposit(CUSTOMER, AssetId::CASH, 90);
+        submit_trade(&mut network, [DEALER, SELLER], 1, 100);
+        submit_trade(&mut network, [CUSTOMER, DEALER], 1, 90);
+        run_batch(&mut network);
+        assert_eq!(run_overlapping_batches(network, 10), CurrentShortfalls::default());
+    }
+}
+
 #[test]
 fn cap_that_only_sufficed_for_its_batch_causes_no_shortfall() {
     let mut network = create_network();
