@@ -1,6 +1,6 @@
 # F319: damage that the snapshot covers keeps a survivor from replaying its log
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F276](bug-F276-surviving-membership-lags-ledger.md) found it. That fix is incomplete. It is minor, and no regression: before it, no such recovery worked. Nothing is lost.
 
@@ -10,8 +10,9 @@ Repeating the runbook succeeds, but no message suggests it. It repeated in 3 of 
 
 **Cause.** `LogTail::open_without_majority` (`kairn-consensus/src/backup.rs`) calls `Disk::inspect`, which opens the log "as if a snapshot stood at its start", and returns `None` for any corruption. Only `Disk::open`, later, gets the snapshot's log id and purges the damage.
 
-**Proposed fix.** Pass the snapshot's log id to `Disk::load` there, as `Disk::open` does.
+**Fix.** `Disk::inspect` takes the log id of the snapshot with which the replica starts, and so purges exactly what `Disk::open` purged a moment later. A damaged record after the snapshot still purges nothing.
+The two other callers run without a snapshot, or with a peer's that is not verified yet, so they pass none.
 
-**Why it is open.** No fix was attempted. It would purge a survivor's log before the replay, on the path that a recovery depends on, and a second attempt works. The runbook now says to repeat the step.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_damaged_prefix_skips_replay.py`.
+**Test.** `tests/regressions/test_damaged_prefix_skips_replay.py`.

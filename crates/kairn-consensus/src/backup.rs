@@ -105,7 +105,7 @@ pub fn is_snapshot_needed(
     environment: &Environment,
     config: &ConsensusConfig,
 ) -> Result<bool, StorageError> {
-    let opened = Disk::inspect(environment, config)?;
+    let opened = Disk::inspect(environment, config, None)?;
     Ok(opened.is_some_and(|(_, view)| view.get_purged().is_some()))
 }
 
@@ -123,7 +123,7 @@ pub fn is_snapshot_of_log(
     config: &ConsensusConfig,
     point: &ApplyPoint,
 ) -> Result<bool, StorageError> {
-    let Some((_, view)) = Disk::inspect(environment, config)? else { return Ok(false) };
+    let Some((_, view)) = Disk::inspect(environment, config, None)? else { return Ok(false) };
     let (log_id, get_epoch) = (point.log_id, |log_id: LogId| compute_epoch(log_id.ballot.term));
     Ok(match view.get_last() {
         // Only a restore abandons committed entries, and it begins a new epoch.
@@ -148,6 +148,8 @@ impl LogTail {
     /// Returns the tail only if `config.lost_replicas` leaves no majority of the log's voters, even with its
     /// learners. Only the ledger's replicas can then elect a leader. A replica without the permission to lose a
     /// majority must report them too, or a peer with the permission would accept the loss alone.
+    ///
+    /// The replica must then start from `snapshot`, because damaged entries that it covers are purged.
     pub fn open_without_majority(
         environment: &Environment,
         config: &ConsensusConfig,
@@ -162,7 +164,10 @@ impl LogTail {
         {
             return Ok(None);
         }
-        let Some((disk, view)) = Disk::inspect(environment, config)? else { return Ok(None) };
+        let restored = snapshot.map(|point| point.log_id);
+        let Some((disk, view)) = Disk::inspect(environment, config, restored)? else {
+            return Ok(None);
+        };
         let membership = view.get_last_membership().or(snapshot.map(|point| &point.membership));
         let has_majority = membership.is_none_or(|membership| {
             let members = membership.voter_sets.last().map(|it| it | &membership.learners);
@@ -174,7 +179,7 @@ impl LogTail {
             Some(point) => continues_from(&view, point.log_id),
             None => view.get_purged().is_none(),
         };
-        let next_index = get_next_index(snapshot.map(|point| point.log_id));
+        let next_index = get_next_index(restored);
         let last_log_id = view.get_last().filter(|_| is_complete && !has_majority);
         Ok(last_log_id.map(|last_log_id| Self { disk, next_index, last_log_id }))
     }

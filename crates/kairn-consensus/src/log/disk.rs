@@ -77,14 +77,18 @@ impl Disk {
         Self::load(environment, config, metadata, restored)
     }
 
-    /// Opens the log as if a snapshot stood at its start. Returns `None` if it is absent or corrupt.
+    /// Opens the log, or returns `None` if it is absent or corrupt.
+    ///
+    /// `restored` must be the snapshot with which the replica starts, because damage to entries that it
+    /// covers purges them, as in [`Self::open`]. Without it, the log opens as if a snapshot stood at its start.
     pub fn inspect(
         environment: &Environment,
         config: &ConsensusConfig,
+        restored: Option<LogId>,
     ) -> Result<Option<(Self, LogView)>, StorageError> {
         let path = config.directory.join(METADATA_FILE_NAME);
         let result = read_value(environment, &path, METADATA_FORMAT).and_then(|metadata| {
-            let load = |it: Metadata| Self::load(environment, config, it, it.purged);
+            let load = |it: Metadata| Self::load(environment, config, it, restored.or(it.purged));
             metadata.map(load).transpose()
         });
         result.or_else(|error| if error.is_corrupt() { Ok(None) } else { Err(error) })

@@ -1,7 +1,5 @@
 """The surviving disk has a lagging membership, and a damaged log record that its snapshot covers."""
 
-from known_issue import check_promise, mark_known_issue
-from local_network import CheckError
 from replica_replacement import replace_without_changing_voters
 
 SURVIVORS = ("replicas/2", "replicas/4")
@@ -18,7 +16,6 @@ def start_with_permissions(network):
     network.start_nodes(*SURVIVORS)
 
 
-@mark_known_issue("F319")
 def test_survivor_with_a_damaged_log_prefix_serves(network):
     network.wait_for_snapshots()
     replace_without_changing_voters(network)
@@ -28,10 +25,4 @@ def test_survivor_with_a_damaged_log_prefix_serves(network):
     contents[DAMAGED_OFFSET] ^= 0xFF
     segment.write_bytes(contents)
     start_with_permissions(network)
-    try:
-        network.wait_for_replicas(2, 15)
-    except CheckError as error:
-        # A second attempt succeeds, so the disk has everything that the recovery needs.
-        start_with_permissions(network)
-        network.wait_for_replicas(2)
-        check_promise(False, f"the first attempt failed: {error}")
+    network.wait_for_replicas(2)
