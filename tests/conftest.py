@@ -2,10 +2,18 @@
 
 import os
 import shutil
+import time
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 from running_network import network, rules_4_network  # noqa: F401
+
+
+@pytest.fixture(autouse=True)
+def avoid_midnight():
+    """A test takes the UTC date as constant, so in a day's last five minutes it waits for the next."""
+    while time.time() % 86_400 > 86_100:
+        time.sleep(1)
 
 
 @pytest.fixture

@@ -26,7 +26,9 @@ int open64(const char *path, int flags, int mode) {
 
 def get_archive_error(network):
     status = json.loads(network.run_process("status", "--json").stdout)
-    return status["replicas"][0]["storage"]["archive_error"]
+    storage = status["replicas"][0]["storage"]
+    check_equal("whether replica 1 answers", storage is not None, True)
+    return storage["archive_error"]
 
 
 def hang_during_move(network, monkeypatch, tmp_path):

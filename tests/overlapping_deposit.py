@@ -1,8 +1,7 @@
 """A dealer deposits its shortfall while a batch without the backlog awaits funding."""
 
-from datetime import UTC, datetime, timedelta
-
 from local_network import check_equal
+from manual_batches import schedule_close
 from msgspec.structs import replace
 from running_network import KAIRN, Network, choose_first_port
 
@@ -36,11 +35,7 @@ def read_shortfalls_after_deposit(tmp_path, is_restarted):
                 network.wait_for_check(check_call, 20)
 
             def freeze_batch(batch_id):
-                def schedule_close():
-                    time = datetime.now(UTC) + timedelta(seconds=1)
-                    network.run_command("operator", "schedule", "--first-close", time.isoformat())
-
-                network.wait_for_check(schedule_close)
+                schedule_close(network)
                 wait_for_call(batch_id)
 
             def settle_batch(batch_id):

@@ -27,6 +27,7 @@ def roll_trade(network, monkeypatch, day_count):
     for bic in (network.buyer, network.seller):
         network.wait_for_member(bic)
     network.wait_for_batches(3)
+    network.wait_for_books(network.buyer, network.seller)
     return trade
 
 
@@ -36,3 +37,8 @@ def deposit_security(network, trade):
     network.wait_for_batches(4)
     with network.connect_buyer() as buyer:
         return buyer.get_trade(trade.trade_id, trade.trade_date).status
+
+
+def settle_trade(network, trade):
+    deposit_security(network, trade)
+    network.wait_for_settlement(trade)

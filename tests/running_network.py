@@ -154,8 +154,34 @@ class Network(LocalNetwork):
         assert response.status == 200
         return response
 
+    def submit_trade(self, trade):
+        """Return the trade's status at the buyer's node, once the network has answered."""
+        with self.connect_buyer() as buyer:
+            return buyer.submit_trades([trade])[0].status
+
+    def wait_for_settlement(self, trade):
+        """No count of batches suffices: a trade rolls if a member answers its call late."""
+        with self.connect_buyer() as buyer:
+            buyer.wait_for_settlement(trade.trade_id, trade.trade_date)
+
+    def wait_for_followers(self):
+        """Wait until every replica has applied what any has now."""
+        last_index = max(status["applied_index"] for status in self.wait_for_statuses())
+
+        def check_indexes():
+            indexes = [min(it["applied_index"], last_index) for it in self.list_statuses()]
+            check_equal("applied_index", indexes, [last_index] * len(self.replicas))
+
+        self.wait_for_check(check_indexes)
+
+    def wait_for_books(self, *bics):
+        """Wait until the members' books show all that the network has applied."""
+        for bic in bics:
+            with self.connect_member(bic) as member:
+                member.get_projection()
+
     def queue_trade(self, trade, *other_trades):
-        """Return the trade's status at the buyer's node, without waiting for the network."""
+        """Return the trade's status at the buyer's node, after at most 1 s without an answer."""
         address, token_path = self.read_buyer_api()
         token = token_path.read_text().strip()
         rows = [asdict(it).items() for it in (trade, *other_trades)]

@@ -18,10 +18,9 @@ def start_proxy(address, handle_first_submission, rewrite_path=lambda path: path
             content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             url, headers = f"http://{address}{rewrite_path(self.path)}", dict(self.headers)
 
-            def forward_request():
-                return httpx.request(
-                    self.command, url, content=content, headers=headers, trust_env=False
-                )
+            def forward_request(timeout_seconds=60):
+                options = {"headers": headers, "trust_env": False, "timeout": timeout_seconds}
+                return httpx.request(self.command, url, content=content, **options)
 
             is_first = self.command == "POST" and callbacks
             response = callbacks.pop()(forward_request) if is_first else forward_request()

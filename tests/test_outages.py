@@ -28,7 +28,8 @@ class Network(LocalNetwork):
     def start_nodes(self):
         for node in [*REPLICAS, MEMBER, f"members/{SELLER}"]:
             self.start_node(node, KAIRN)
-        self.wait_for_check(lambda: self.run_command("balances", "--as", BUYER))
+        for bic in (BUYER, SELLER):
+            self.wait_for_check(lambda bic=bic: self.run_command("balances", "--as", bic))
 
     def signal_node(self, node, signal_number):
         self._processes[node].send_signal(signal_number)

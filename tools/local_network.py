@@ -171,6 +171,28 @@ class LocalNetwork:
             timeout_seconds,
         )
 
+    def wait_for_statuses(self) -> list[dict[str, Any]]:
+        """Return the status of each replica that serves. During an election, none may."""
+        statuses: list[dict[str, Any]] = []
+
+        def check_statuses() -> None:
+            statuses.extend(self.list_statuses())
+            check_equal("whether a replica serves", bool(statuses), True)
+
+        self.wait_for_check(check_statuses)
+        return statuses
+
+    def wait_for_leader(self) -> int:
+        """Return the id of the leader, once every serving replica names it."""
+        leader_ids: list[int] = []
+
+        def check_leader() -> None:
+            leader_ids[:] = {status["leader"] for status in self.list_statuses()}
+            check_equal("whether there is one leader", list(map(bool, leader_ids)), [True])
+
+        self.wait_for_check(check_leader)
+        return leader_ids[0]
+
     def get_settled_batch(self) -> int:
         batch_ids = [status["pipeline"]["last_settled"] for status in self.list_statuses()]
         check_equal("whether a replica serves", bool(batch_ids), True)
@@ -178,16 +200,17 @@ class LocalNetwork:
 
     def wait_for_snapshots(self) -> None:
         """Wait until each replica has a new snapshot, and so agrees with a majority's state."""
-        applied_index = max(status["applied_index"] for status in self.list_statuses())
+        applied_index = max(status["applied_index"] for status in self.wait_for_statuses())
 
         def check_snapshots() -> None:
-            indexes = [status["snapshot_index"] for status in self.list_statuses()]
+            indexes = [status["snapshot_index"] for status in self.wait_for_statuses()]
             check_equal("the oldest snapshot_index", min(*indexes, applied_index), applied_index)
 
         self.wait_for_check(check_snapshots)
 
     def wait_for_batches(self, batch_count: int, timeout_seconds: float = TIMEOUT_SECONDS) -> None:
-        last_batch = self.get_settled_batch() + batch_count
+        batch_ids = [status["pipeline"]["last_settled"] for status in self.wait_for_statuses()]
+        last_batch = max(batch_ids) + batch_count
         self.wait_for_check(
             lambda: check_equal(
                 "the last settled batch", min(self.get_settled_batch(), last_batch), last_batch

@@ -11,14 +11,20 @@ EMPTY_REPLICAS = ("replicas/1", "replicas/2")
 
 
 def wait_for_last_copy(network):
-    """Return the empty replica that accepts the loss last, and so chooses the higher epoch."""
+    """Return the empty replica that accepts the loss last, and so chooses the higher epoch.
+
+    If the other two replicas elect a leader first, it copies nothing, and the result is None.
+    """
     pending, deadline = list(EMPTY_REPLICAS), time.monotonic() + 120
     while time.monotonic() < deadline:
         for node in pending[:]:
-            if "copying the log" in network.read_log(node):
+            log = network.read_log(node)
+            if "copying the log" in log:
                 pending.remove(node)
                 if not pending:
                     return node
+            elif "catching up with the leader" in log:
+                return None
         time.sleep(0.001)
     raise CheckError(f"{pending} did not copy the log")
 
@@ -43,6 +49,9 @@ def test_replica_rejoins_after_a_crash_during_the_recovery(network):
             network.run_command("restore", "--config", config_path, "--allow-lost-majority")
         network.start_nodes(*network.replicas)
         node = wait_for_last_copy(network)
+        if node is None:
+            network.wait_for_replicas(3)
+            continue
         time.sleep(0.01)
         network.crash_nodes(node)
         time.sleep(3)

@@ -7,6 +7,8 @@ from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 from running_network import LIBFAKETIME
 
+import kairn
+
 
 @pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
 @pytest.mark.parametrize(
@@ -23,13 +25,18 @@ def test_future_date_delays_no_other_trade(network, monkeypatch, is_replica_down
     if is_replica_down:
         network.crash_nodes("replicas/2")
     network.wait_for_batches(8)
-    assert "accepted" in [network.queue_trade(network.create_trade(f"A{it}")) for it in range(8)]
+    for index in range(8):
+        assert network.submit_trade(network.create_trade(f"A{index}")) == "accepted"
 
     trade = network.create_trade("T1")
     future_trade = replace(trade, trade_date=trade.trade_date + timedelta(30))
     future_status = network.queue_trade(future_trade)
-    statuses = [network.queue_trade(network.create_trade("T2")) for _ in range(8)]
-    check_promise(
-        statuses[-1] != "queued",
-        f"the future trade is {future_status}, and today's is {statuses[-1]}",
-    )
+    later_trade = network.create_trade("T2")
+    for _ in range(8):
+        network.queue_trade(later_trade)
+    config_path = network.get_config_path(network.buyer_node)
+    with kairn.MemberClient.from_config(config_path, timeout_seconds=10) as buyer:
+        try:
+            buyer.submit_trade(later_trade)
+        except kairn.OutcomeUnknownError as error:
+            check_promise(False, f"the future trade is {future_status}, and today's gets: {error}")

@@ -5,6 +5,11 @@ from local_network import CheckError
 
 
 def check_rollback(network, batch_offset):
+    # A snapshot after the cancellation would let the replica skip it.
+    network.kill_nodes()
+    for replica in network.replicas:
+        network.set_option(replica, "snapshot_interval_batches", "100000")
+    network.start_all_nodes()
     network.run_command("operator", "pause")
     network.wait_for_replicas(3)
     last_frozen = max(it["pipeline"]["last_frozen"] for it in network.list_statuses())
@@ -14,11 +19,16 @@ def check_rollback(network, batch_offset):
     network.run_command("operator", "resume")
     network.wait_for_batches(4)
 
-    replica = network.replicas[0]
-    network.stop_node(replica)
+    replica, *peers = network.replicas
+    for node in network.replicas:
+        network.stop_node(node)
     # The replica then acts as release 0.5.0 does.
     network.get_config_path(replica).with_name("faults.toml").write_text("rules_version = 4")
+    log_offset = len(network.read_log(replica))
     network.start_nodes(replica)
+    # It reads that file in the background, and replays no entry without its peers.
+    network.wait_for_log(replica, "fault injection is enabled", log_offset)
+    network.start_nodes(*peers)
     try:
         network.wait_for_replicas(3)
         network.wait_for_batches(2)

@@ -1,11 +1,13 @@
 """A network of one replica adds a second during a pause, and removes it again."""
 
+import json
 import re
 import shutil
 import time
 
 import pytest
 from known_issue import check_promise, mark_known_issue
+from local_network import CheckError, check_equal
 from running_network import KAIRN, Network, choose_first_port, shift_ports
 
 
@@ -37,8 +39,9 @@ def test_first_replica_serves_after_the_removal_of_a_running_second(single_repli
     network.start_nodes("replicas/2")
     network.wait_for_replicas(2)
     network.wait_for_log("replicas/1", "membership change ended")
-    # Replica 2 requests the growth statement four times a second.
-    time.sleep(2)
+    # Replica 2 requests the growth statement in the background.
+    growth_path = network.get_data_directory("replicas/2") / "growth"
+    network.wait_for_check(lambda: check_equal("stored", growth_path.exists(), True))
     # Replica 1 can exit before the command has its answer.
     network.run_process("operator", "remove-replica", 2, "--force")
     network.run_process("operator", "export-network", "network/network.toml")
@@ -56,5 +59,12 @@ def test_first_replica_serves_after_the_removal_of_a_running_second(single_repli
         if network._processes["replicas/1"].poll() is not None:
             errors.append(network.read_log("replicas/1").splitlines()[-1])
     check_promise(not errors, f"replica 1 exited {len(errors)} times: {errors}")
-    network.wait_for_replicas(1)
-    assert len(network.run_command("status")["replicas"]) == 1
+    try:
+        network.wait_for_replicas(1)
+    except CheckError as error:
+        # On a loaded machine, the exit can take longer than the sleep above.
+        check_promise(network._processes["replicas/1"].poll() is None, str(error))
+        raise
+    # During the pause, the command exits with 1.
+    status = json.loads(network.run_process("status", "--json").stdout)
+    assert len(status["replicas"]) == 1

@@ -34,19 +34,13 @@ def check_settlement(network, monkeypatch, delay_ms):
             network.start_nodes(replica)
     network.wait_for_replicas(3)
     network.wait_for_batches(1)
-    leader = f"replicas/{network.list_statuses()[0]['leader']}"
+    leader = f"replicas/{network.wait_for_leader()}"
     slow_follower, failed_follower = [it for it in network.replicas if it != leader]
 
     network.crash_nodes(failed_follower)
     delay_paths[slow_follower].write_bytes(bytes(delay_ms))
-    last_batch = network.get_settled_batch() + 2
-
-    def check_batch():
-        if network.get_settled_batch() < last_batch:
-            raise CheckError(f"batch {last_batch} has not settled")
-
     try:
-        network.wait_for_check(check_batch, SETTLEMENT_TIMEOUT_SECONDS)
+        network.wait_for_batches(2, SETTLEMENT_TIMEOUT_SECONDS)
     except CheckError as error:
         network.check_nodes_running()
         check_promise(False, f"R13: {error} after {SETTLEMENT_TIMEOUT_SECONDS} s")

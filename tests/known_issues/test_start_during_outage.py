@@ -12,7 +12,8 @@ def test_node_that_starts_during_an_outage_queues_a_trade(network):
     network.crash_nodes(network.buyer_node)
     log_offset = len(network.read_log(network.buyer_node))
     network.start_nodes(network.buyer_node)
-    network.wait_for_log(network.buyer_node, "waiting for the cluster", log_offset)
+    for text in ("the api listens", "waiting for the cluster"):
+        network.wait_for_log(network.buyer_node, text, log_offset)
     try:
         outcome = network.queue_trade(network.create_trade("T2"))
     except httpx.HTTPStatusError as error:

@@ -6,7 +6,7 @@ def instruct_counterparty_trades(network, instruction):
     network.run_command("operator", "parameters", "--max-pending-trades=4")
     network.run_command("funding", "stop", "--as", network.seller)
     first, second = map(network.create_trade, ("T1", "T2"))
-    assert network.queue_trade(first) == "accepted"
+    assert network.submit_trade(first) == "accepted"
     assert network.queue_trade(second) == "queued"
     options = ["--counterparty", network.seller, "--as", network.buyer]
     result = network.run_process(instruction, *options)

@@ -26,7 +26,7 @@ def test_cancellation_during_a_takeover_reports_no_queued_trade_as_absent(networ
     # The full batch stays open without a pause, in which a cancellation would withdraw the row.
     next_close = datetime.now(UTC) + timedelta(minutes=10)
     network.run_command("operator", "schedule", f"--first-close={next_close:%Y-%m-%dT%H:%M:%SZ}")
-    assert network.queue_trade(network.create_trade("FIRST")) == "accepted"
+    assert network.submit_trade(network.create_trade("FIRST")) == "accepted"
     trade = network.create_trade("T")
     assert network.queue_trade(trade) == "queued"
     reference = {"trade_id": trade.trade_id, "trade_date": str(trade.trade_date)}

@@ -20,7 +20,12 @@ def test_frozen_purchase_is_not_paid_with_a_collecting_sale(network, is_carried)
             buyer.submit_trade(purchase)
             buyer.hold_trade(purchase.trade_id, purchase.trade_date)
             network.run_command("operator", "resume")
-            network.wait_for_batches(2)
+
+            def check_rolled():
+                reason = buyer.get_trade(purchase.trade_id).pending.roll_reason
+                check_equal("the purchase's roll_reason", reason, "own_hold")
+
+            network.wait_for_check(check_rolled)
         network.run_command("operator", "pause")
         if is_carried:
             buyer.release_trade(purchase.trade_id, purchase.trade_date)

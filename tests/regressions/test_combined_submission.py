@@ -15,7 +15,7 @@ def count_failed_repeats(network, is_client_shared):
     network.run_command("operator", "parameters", "--max-pending-trades=4")
     network.run_command("funding", "stop", "--as", network.seller)
     accepted = network.create_trade("T")
-    assert network.queue_trade(accepted) == "accepted"
+    assert network.submit_trade(accepted) == "accepted"
     path = network.get_config_path(network.buyer_node)
     clients = [kairn.MemberClient.from_config(path, timeout_seconds=5) for _ in range(2)]
 

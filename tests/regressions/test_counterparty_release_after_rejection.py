@@ -4,7 +4,7 @@ from local_network import check_equal
 
 
 def hold_and_release_counterparty(network, is_rejected):
-    """Return the status of a trade that is submitted again after the release."""
+    """Return a trade that is submitted again after the release."""
     trade = network.create_trade("T1")
     network.run_command("operator", "parameters", "--max-batch-trades=1")
     network.run_command("operator", "pause")
@@ -19,14 +19,12 @@ def hold_and_release_counterparty(network, is_rejected):
         seller.set_agreements({network.buyer: "unlimited"}, mode="trusted")
         assert buyer.instruct_counterparty_trades("release", network.seller).failed_count == 0
         buyer.submit_trade(trade)
-        network.wait_for_batches(6)
-        return buyer.get_trade("T1").status
+    return trade
 
 
 def test_release_for_a_counterparty_lifts_the_hold_of_a_rejected_row(network):
-    status = hold_and_release_counterparty(network, is_rejected=True)
-    assert status == "settled", "the trade is held after the release"
+    network.wait_for_settlement(hold_and_release_counterparty(network, is_rejected=True))
 
 
 def test_release_for_a_counterparty_lifts_the_hold_of_an_accepted_row(network):
-    assert hold_and_release_counterparty(network, is_rejected=False) == "settled"
+    network.wait_for_settlement(hold_and_release_counterparty(network, is_rejected=False))

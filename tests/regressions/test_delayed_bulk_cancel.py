@@ -30,7 +30,7 @@ def delay_cancellation(network, *arguments):
     return forward_request
 
 
-def get_later_trade_status(network, is_delayed, *arguments):
+def check_later_trade_settles(network, is_delayed, *arguments):
     forward_request = delay_cancellation(
         network, *(arguments or ["--counterparty", network.seller])
     )
@@ -43,23 +43,21 @@ def get_later_trade_status(network, is_delayed, *arguments):
         if is_delayed:
             forward_request()
         assert seller.submit_trade(trade).status == "duplicate"
-        network.wait_for_batches(4)
-        return buyer.get_trade("T1", trade.trade_date).status
+    network.wait_for_settlement(trade)
 
 
 def test_delayed_bulk_cancellation_skips_a_later_submission(network):
-    status = get_later_trade_status(network, is_delayed=True)
-    assert status == "settled", f"the later trade is {status}"
+    check_later_trade_settles(network, is_delayed=True)
 
 
 def test_bulk_cancellation_that_is_not_delayed_skips_a_later_submission(network):
-    assert get_later_trade_status(network, is_delayed=False) == "settled"
+    check_later_trade_settles(network, is_delayed=False)
 
 
 def test_delayed_cancellation_of_a_file_skips_a_later_submission(network, tmp_path):
     path = tmp_path / "cancelled.csv"
     path.write_text(f"trade_id,trade_date\nT1,{network.create_trade('T1').trade_date}\n")
-    assert get_later_trade_status(network, True, "--file", path) == "settled"
+    check_later_trade_settles(network, True, "--file", path)
 
 
 @pytest.mark.parametrize("is_queued", [False, True])

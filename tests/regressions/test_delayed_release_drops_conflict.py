@@ -21,8 +21,9 @@ def test_delayed_release_does_not_override_a_later_conflict(network, is_supersed
     api = tomllib.loads(config_path.read_text())["api"]
     token = (config_path.parent / api["token_file"]).read_text().strip()
     url, headers = f"http://{api['listen_address']}", {"Authorization": f"Bearer {token}"}
+    options = {"trust_env": False, "timeout": 60}
     # The release begins here.
-    response = httpx.get(f"{url}/v1/order-token", headers=headers, trust_env=False)
+    response = httpx.get(f"{url}/v1/order-token", headers=headers, **options)
     headers |= {"Order-Token": response.json()["order_token"], "Idempotency-Key": "release"}
     if is_superseded:
         for action in ("hold", "release"):
@@ -30,7 +31,7 @@ def test_delayed_release_does_not_override_a_later_conflict(network, is_supersed
 
     def deliver_release():
         body = {"action": "release", "trade_id": "T1"}
-        response = httpx.post(f"{url}/v1/commands", json=body, headers=headers, trust_env=False)
+        response = httpx.post(f"{url}/v1/commands", json=body, headers=headers, **options)
         status_codes.append(response.status_code)
 
     def delay_submission(forward_request):

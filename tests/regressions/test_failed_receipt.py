@@ -18,6 +18,7 @@ def test_projection_shows_the_cash_that_a_rolled_purchase_lacks(network, has_unp
             client.withdraw("EUR", client.get_balances().get_balance("EUR"), idempotency_key="all")
         buyer.submit_trades([purchase, sale] if has_unpaid_sale else [purchase])
         network.wait_for_batches(8)
+        network.wait_for_books(network.buyer)
         page, cash = buyer.get_pending_page(), buyer.get_projection().assets[0]
         check_equal("the purchase's wait_reason", page.trades[0].wait_reason, "own_cash")
         check_equal(

@@ -21,7 +21,7 @@ def test_retry_reports_its_hold_after_a_failed_release(tmp_path, has_release):
 
     def handle_first_attempt(forward_request):
         with suppress(httpx.ReadTimeout):
-            forward_request()
+            forward_request(timeout_seconds=5)
         if has_release:
             assert "still queued" in network.read_output("release", "T0", "--as", network.buyer)
         network.run_command("operator", "resume")
@@ -31,12 +31,15 @@ def test_retry_reports_its_hold_after_a_failed_release(tmp_path, has_release):
         for bic in (network.buyer, network.seller):
             network.start_nodes(f"members/{bic}")
             network.wait_for_member(bic)
+        # After the resumption, T0 could otherwise settle before the queued row holds it.
+        network.run_command("funding", "stop", "--as", network.seller)
         network.run_command("operator", "pause")
         network.run_command("operator", "parameters", "--max-batch-trades=4096")
         with network.connect_member(network.seller) as seller:
             seller.submit_trades(replace(trade, trade_id=f"T{it}") for it in range(4096))
         [result] = submit_through_proxy(network, [replace(trade, amount=99)], handle_first_attempt)
         network.wait_for_batches(2)
+        network.wait_for_books(network.buyer)
         with network.connect_buyer() as buyer:
             assert buyer.get_trade("T0").pending.is_held_for_conflict
     finally:

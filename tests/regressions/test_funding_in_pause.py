@@ -53,7 +53,8 @@ def test_funding_stays_open_if_its_cover_was_revoked_during_a_pause(network):
         buyer.revoke("EUR")
         network.run_command("operator", "resume")
         # A close that does not wait follows the resumption at once.
-        network.run_command("status")
+        # The exit code is 1 while a follower still reports the pause.
+        network.run_process("status")
         buyer.authorise_batch(batch_id, trade.amount)
         details = buyer.wait_for_settlement(trade.trade_id, trade.trade_date)
     assert details.final_batch == batch_id

@@ -26,12 +26,10 @@ def test_future_date_delays_no_trade_after_the_clocks_are_corrected(network, mon
     restart_replicas(network, monkeypatch, None)
     network.run_command("operator", "rewind-clock")
     network.wait_for_member(network.buyer)
-    assert "accepted" in [network.queue_trade(network.create_trade(f"A{it}")) for it in range(8)]
+    for index in range(8):
+        assert network.submit_trade(network.create_trade(f"A{index}")) == "accepted"
 
     trade = network.create_trade("T1")
     future_trade = replace(trade, trade_date=trade.trade_date + timedelta(10))
-    future_status = network.queue_trade(future_trade)
-    statuses = [network.queue_trade(network.create_trade("T2")) for _ in range(8)]
-    assert future_status == "rejected" and statuses[-1] != "queued", (
-        f"the future trade is {future_status}, and today's is {statuses[-1]}"
-    )
+    assert network.submit_trade(future_trade) == "rejected"
+    assert network.submit_trade(network.create_trade("T2")) == "accepted"

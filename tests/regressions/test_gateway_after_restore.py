@@ -40,9 +40,10 @@ def test_gateway_reaches_the_replicas_at_the_addresses_of_its_file(network):
     wait_for_gateway(network)
 
     # While no replica serves, the gateway tries the ledger's addresses too.
+    log_offset = len(network.read_log(GATEWAY))
     network.crash_nodes(*restored)
     old_address = network.read_address("replicas/1")
-    network.wait_for_log(GATEWAY, old_address, len(network.read_log(GATEWAY)))
+    network.wait_for_log(GATEWAY, old_address, log_offset)
     network.start_nodes(*restored)
     network.wait_for_replicas(3)
     wait_for_gateway(network)

@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack
 
+from local_network import check_equal
 from msgspec.structs import replace
 
 
@@ -9,7 +10,10 @@ def test_hold_file_does_not_wait_for_statement_downloads(network):
     trade = network.create_trade("T1")
     with network.connect_member(network.seller) as seller:
         seller.submit_trades([replace(trade, trade_id=f"S{index}") for index in range(60_000)])
-        network.wait_for_batches(4)
+        # The seller's balance is then final, and the buyer's statement has every trade.
+        network.wait_for_books(network.seller)
+        network.wait_for_check(lambda: check_equal("pending", seller.get_status().pending_count, 0))
+        network.wait_for_books(network.buyer)
         seller.withdraw(
             trade.isin, seller.get_balances().get_balance(trade.isin), idempotency_key="all"
         )

@@ -55,8 +55,6 @@ def test_old_disk_does_not_bring_back_a_stop_that_the_standby_lifted(network):
     shutil.rmtree(data_directory)
     backup_directory.rename(data_directory)
     start_member(network, network.buyer_node)
-    with network.connect_buyer() as buyer:
-        buyer.submit_trade(network.create_trade("T1"))
-    network.wait_for_batches(6)
-    status = network.run_command("trade", "T1", "--as", network.buyer)["status"]
-    assert status == "settled", f"the trade is {status} after `funding resume`"
+    trade = network.create_trade("T1")
+    assert network.submit_trade(trade) == "accepted"
+    network.wait_for_settlement(trade)

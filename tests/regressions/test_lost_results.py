@@ -29,6 +29,7 @@ def repeat_withdrawal_at_standby(network):
     shutil.copytree(config_path.parent.with_name(network.buyer), config_path.parent, ignore=ignore)
     network.set_option(STANDBY, "standby", "true")
     network.start_nodes(STANDBY)
+    network.wait_for_member("standby")
     with kairn.MemberClient.from_config(config_path) as standby:
         standby.promote_node()
         standby.withdraw("EUR", 1, idempotency_key="W1")

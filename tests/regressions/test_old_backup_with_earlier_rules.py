@@ -15,7 +15,8 @@ def follow_procedure_for_earlier_rules(network):
     for bic in members:
         network.run_command("operator", "suspend", bic)
     network.run_command("operator", "parameters", "--retention-days", 5 + BACKUP_AGE.days)
-    network.run_command("operator", "activate-rules", "5")
+    # The command fails until every replica has reported its rules.
+    network.wait_for_check(lambda: network.run_command("operator", "activate-rules", "5"))
     network.run_command("operator", "resume")
 
     def check_rules():

@@ -1,6 +1,7 @@
 """A batch without the backlog spends the cash that the shortfall of a rolled trade counts on."""
 
 from local_network import check_equal
+from manual_batches import schedule_close
 from msgspec.structs import replace
 
 
@@ -10,7 +11,10 @@ def read_shortfalls(member):
 
 
 def test_restart_keeps_the_shortfall_after_overlapping_batches(network):
-    network.run_command("operator", "parameters", "--funding-timeout-ms=3600000")
+    # The two trades must be in consecutive batches.
+    options = ["--funding-timeout-ms=3600000", "--batch-interval-ms=600000"]
+    network.run_command("operator", "parameters", *options)
+    network.run_command("operator", "schedule")
     large = network.create_trade("LARGE")
     small = replace(large, trade_id="SMALL", amount=60)
     with network.connect_buyer() as buyer:
@@ -28,8 +32,10 @@ def test_restart_keeps_the_shortfall_after_overlapping_batches(network):
         buyer.withdraw("EUR", excess, idempotency_key="excess")
         buyer.set_funding_enabled(False)
         first_batch = buyer.submit_trade(large).batch_id
+        schedule_close(network)
         wait_for_call(first_batch)
         second_batch = buyer.submit_trade(small).batch_id
+        schedule_close(network)
         wait_for_call(second_batch)
         for batch_id in (first_batch, second_batch):
             wait_for_call(batch_id, end_index=1)

@@ -53,6 +53,5 @@ def test_own_hold_survives_a_resubmission_after_a_missing_agreement(network, sel
         network.wait_for_batches(3)
         assert buyer.get_trade("T1").status == "pending", "the held trade settled"
         buyer.release_trade("T1", trade.trade_date)
-        network.wait_for_batches(3)
-        assert buyer.get_trade("T1").status == "settled"
+    network.wait_for_settlement(trade)
     network.run_command("audit", "--as", "auditor")

@@ -5,7 +5,7 @@ from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
-from rolled_trade import DAY_MS, deposit_security, start_with_later_clock
+from rolled_trade import DAY_MS, settle_trade, start_with_later_clock
 from running_network import LIBFAKETIME
 
 pytestmark = pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
@@ -40,5 +40,4 @@ def test_rejected_row_holds_no_later_trade(network, monkeypatch, is_rebuilt):
     start_with_later_clock(network, monkeypatch, 2, [network.buyer_node])
     network.wait_for_member(network.buyer)
     network.wait_for_batches(4)
-    status = deposit_security(network, trade)
-    assert status == "settled", f"the covered trade, which nobody held, is {status}"
+    settle_trade(network, trade)

@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 from local_network import check_equal
 from msgspec.structs import replace
-from rolled_trade import deposit_security, roll_trade
+from rolled_trade import deposit_security, roll_trade, settle_trade
 from running_network import LIBFAKETIME
 
 pytestmark = pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
@@ -19,7 +19,7 @@ def test_repeat_of_a_pending_trade_is_not_rejected(network, monkeypatch, day_cou
     trade = roll_trade(network, monkeypatch, day_count)
     with network.connect_member(network.seller) as seller:
         [result] = seller.submit_trades([trade])
-    assert deposit_security(network, trade) == "settled"
+    settle_trade(network, trade)
     assert result.status == "duplicate", f"the trade settled after the answer {result}"
 
 
@@ -66,7 +66,7 @@ def test_rows_of_one_request_get_their_own_answers(network, monkeypatch):
 
 def test_rejection_of_a_settled_trade_says_that_it_may_have_settled(network, monkeypatch):
     trade = roll_trade(network, monkeypatch, 6)
-    assert deposit_security(network, trade) == "settled"
+    settle_trade(network, trade)
     with network.connect_member(network.seller) as seller:
         [result] = seller.submit_trades([trade])
     assert result.status == "rejected" and "may have settled" in result.reason, result

@@ -58,6 +58,7 @@ def test_retry_of_a_conflicting_submission_undoes_no_release(
         submit_trades(network, url, config_path.parent / token_path, conflicts)
         proxy.shutdown()
     network.run_command("operator", "resume")
+    network.wait_for_settlement(trades[1])
     network.wait_for_batches(4)
     with network.connect_buyer() as buyer:
         is_settled = [buyer.get_trade(trade.trade_id).status == "settled" for trade in trades]

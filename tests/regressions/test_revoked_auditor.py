@@ -9,6 +9,7 @@ def test_revoked_auditor_stays_revoked_after_a_lost_majority(network):
     auditor_id = network.run_command("operator", "admit-auditor", key)["id"]
     network.run_command("operator", "revoke-auditor", auditor_id)
     network.wait_for_batches(2)
+    network.wait_for_followers()
 
     network.kill_nodes()
     for replica in network.replicas:
@@ -20,6 +21,7 @@ def test_revoked_auditor_stays_revoked_after_a_lost_majority(network):
     network.start_nodes(*network.replicas)
     network.wait_for_replicas(3)
     auditor_id = network.run_command("operator", "admit-auditor", key)["id"]
+    network.wait_for_followers()
     network.run_command("backup", "first-copy", "--key", "second-auditor/key.pem")
     network.run_command("operator", "revoke-auditor", auditor_id)
 

@@ -40,6 +40,7 @@ def test_replicas_can_go_back_only_after_a_pending_activation_is_cancelled(rules
     assert network.run_command(*activation, 4)["is_active"]
     wait_for_owner_version(network, 1)
     network.wait_for_batches(2)
+    network.wait_for_followers()
     assert "9000" not in "".join(it["message"] for it in network.run_command("status")["problems"])
     assert network.run_command("status")["pending_rules"] is None
 

@@ -58,7 +58,9 @@ def test_deposit_of_the_shortfall_settles_the_trade(network, readmission, is_res
         network.wait_for_batches(8)
         if is_restarted:
             network.run_command("operator", "pause")
-            seller.get_projection()
+        # This waits until the books are current.
+        seller.get_projection()
+        if is_restarted:
             restart_seller(network)
         (shortfall,) = seller.get_pending_page().shortfalls
         if is_restarted:
@@ -66,6 +68,7 @@ def test_deposit_of_the_shortfall_settles_the_trade(network, readmission, is_res
         check_equal("the short asset", shortfall.asset, ISIN)
         network.run_command("deposit", SELLER, ISIN, shortfall.amount, "--as", "depository")
         network.wait_for_batches(8)
+        seller.get_projection()
         page = seller.get_pending_page()
     reasons = {it.trade.trade_id: it.wait_reason for it in page.trades}
     assert "T1" not in reasons, (

@@ -78,7 +78,7 @@ def test_projection_is_current_while_a_follower_is_silent(network):
         buyer.submit_trade(network.create_trade("T1"))
         network.run_command("operator", "suspend", network.seller)
         assert buyer.get_projection().withheld_count == 1
-        leader = network.list_statuses()[0]["leader"]
+        leader = network.wait_for_leader()
         network._processes[f"replicas/{leader % 3 + 1}"].send_signal(signal.SIGSTOP)
         time.sleep(4)
         network.run_command("operator", "reinstate", network.seller, "--force")

@@ -51,6 +51,7 @@ def test_purchase_that_rolls_for_own_cash_has_a_shortfall(tmp_path, other_trade)
             network.wait_for_batches(3)
             network.run_command("hold", "HELD", "--as", dealer)
             network.wait_for_batches(6)
+            network.wait_for_books(dealer)
             page, projection = member.get_pending_page(), member.get_projection()
             assert page.trades[len(others)].wait_reason == "own_cash"
             network.run_command("deposit", dealer, "EUR", 100)

@@ -12,7 +12,7 @@ from second_node import SECOND_NODE, copy_node
 import kairn
 
 pytestmark = pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
-CRASH_DELAYS_MS = [0, 2, 4, 7, 10, 15, 20, 30, 50, 80, 120, 200, 300]
+CRASH_DELAYS_MS = [0, 2, 4, 7, 10, 15, 20, 30, 50, 80, 120, 200, 300, 1000, 3000, 10_000]
 
 
 def has_rejection_event(client):
@@ -34,6 +34,7 @@ def crash_after_rejection(network, start_nodes, standby):
         time.sleep(delay_ms / 1000)
         network.crash_nodes(network.buyer_node)
         network.wait_for_batches(1)
+        network.wait_for_books("second")
         if has_rejection_event(standby):
             return
     raise AssertionError("the queued row got no answer")

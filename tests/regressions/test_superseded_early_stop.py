@@ -49,14 +49,12 @@ def test_old_disk_does_not_bring_back_a_stop_of_a_superseded_node(network, is_su
     run_at_node(network, node, "promote")
     with network.connect_buyer() as buyer:
         buyer.submit_trade(trade := network.create_trade("T0"))
-        buyer.wait_for_settlement(trade.trade_id, trade.trade_date, timeout_seconds=10)
+        buyer.wait_for_settlement(trade.trade_id, trade.trade_date)
 
     network.stop_node(node)
     shutil.rmtree(data_directory)
     backup_directory.rename(data_directory)
     start_member(network, node)
-    with network.connect_buyer() as buyer:
-        buyer.submit_trade(network.create_trade("T1"))
-    network.wait_for_batches(6)
-    status = network.run_command("trade", "T1", "--as", network.buyer)["status"]
-    assert status == "settled", f"the trade is {status} after `funding resume`"
+    trade = network.create_trade("T1")
+    assert network.submit_trade(trade) == "accepted"
+    network.wait_for_settlement(trade)

@@ -13,7 +13,7 @@ def cancel_without_date(network, is_paused):
     )
     trade = network.create_trade("T1")
     earlier = replace(trade, trade_date=trade.trade_date - timedelta(days=1))
-    assert network.queue_trade(earlier) == "accepted"
+    assert network.submit_trade(earlier) == "accepted"
     assert network.queue_trade(trade) == "queued"
     if is_paused:
         network.run_command("operator", "pause")

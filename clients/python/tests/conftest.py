@@ -105,15 +105,22 @@ def seller(cluster):
         yield client
 
 
-@pytest.fixture
-def long_interval_ms():
-    """A batch interval whose next closes are today, because midnight resets the daily limit.
+@pytest.fixture(autouse=True)
+def remaining_seconds():
+    """The time until midnight UTC, which changes the date of trades and statements.
 
     In the last minutes of a day, it first waits for the next.
     """
-    day_seconds, min_remaining_seconds, max_interval_ms = 86_400, 240, 3_600_000
-    while (remaining_seconds := day_seconds - time.time() % day_seconds) < min_remaining_seconds:
+    day_seconds, min_remaining_seconds = 86_400, 240
+    while (seconds := day_seconds - time.time() % day_seconds) < min_remaining_seconds:
         time.sleep(1)
+    return seconds
+
+
+@pytest.fixture
+def long_interval_ms(remaining_seconds):
+    """A batch interval whose next closes are today, because midnight resets the daily limit."""
+    max_interval_ms = 3_600_000
     return min(max_interval_ms, int(remaining_seconds * 1000 / 2))
 
 
