@@ -94,7 +94,28 @@ fn classify_column(name: &str) -> ColumnKind {
         ColumnKind::Other => split_words(name).iter().find_map(|word| classify_word(word)),
         kind => Some(kind),
     }
+    .or_else(|| classify_without_suffix(name))
     .unwrap_or(ColumnKind::Other)
+}
+
+/// Splits `Cancelled (Y/N)` or `Price [EUR]` into the name and its unit or format.
+fn split_suffix(name: &str) -> Option<(&str, &str)> {
+    name.trim_end_matches([' ', '?', ':']).strip_suffix([')', ']'])?.rsplit_once(['(', '['])
+}
+
+/// A suffix can change the unit of a number, as in `Amount (EUR)`, `Qty (000s)` or `Price (%)`.
+fn classify_without_suffix(name: &str) -> Option<ColumnKind> {
+    let (stem, suffix) = split_suffix(name)?;
+    let is_currency = is_common_currency(suffix.trim()) || matches!(suffix.trim(), "€" | "£" | "$");
+    match classify_name(stem) {
+        ColumnKind::Amount | ColumnKind::Quantity => None,
+        ColumnKind::Price if !is_currency => None,
+        kind => Some(kind),
+    }
+}
+
+fn is_common_currency(word: &str) -> bool {
+    COMMON_CURRENCIES.iter().any(|code| code.eq_ignore_ascii_case(word))
 }
 
 fn classify_word(word: &str) -> Option<ColumnKind> {
@@ -186,11 +207,12 @@ fn classify_name(name: &str) -> ColumnKind {
 
 /// Above the header, an amount is a total, and a date may be that of the export or its period.
 fn classify_title(name: &str) -> ColumnKind {
+    let stem = split_suffix(name).map_or(name, |(stem, _)| stem);
     match classify_column(name) {
         ColumnKind::Amount | ColumnKind::Quantity | ColumnKind::EndDate => {
             ColumnKind::UnrelatedDate
         }
-        _ if normalize_name(name) == "date" => ColumnKind::UnrelatedDate,
+        _ if normalize_name(stem) == "date" => ColumnKind::UnrelatedDate,
         kind => kind,
     }
 }
@@ -386,8 +408,8 @@ impl ExtraColumns {
     }
 
     fn find_other_currency(&self, word: &str, terms: &Terms) -> Option<String> {
-        let is_code = COMMON_CURRENCIES.iter().any(|code| code.eq_ignore_ascii_case(word));
-        is_code.then(|| self.find_contradiction(ColumnKind::Currency, word, terms))?
+        is_common_currency(word)
+            .then(|| self.find_contradiction(ColumnKind::Currency, word, terms))?
     }
 
     /// Returns the effect of the row with which `value` does not agree.

@@ -45,6 +45,9 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Settlement Type", "FoP", "DvP"),
         ("price", "125.00", "1.25"),
         ("Unit Price", "126", "125"),
+        ("Cancelled (Y/N)", "Y", "N"),
+        ("Price [EUR]", "12.50", "1.25"),
+        ("Value Date (YYYYMMDD)", "21400102", "20200102"),
         ("Net Amount", "1260", "1250"),
         ("Qty", "11", "10"),
         ("counterparty", "OTHRDEFF", "SELLFRPPXXX"),
@@ -79,8 +82,9 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
     let text = format!(
         "Trades in EUR\nDesk:,Rates,Status:,,Side:,buy,Maturity:,2140-01-02,Time: 12:30\n\
-         Value date 2.1.2020\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date\n\
-         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02"
+         Value date 2.1.2020\nDate (UTC): 2020-01-02\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
+         Price (%),Net Amount (EUR)\n\
+         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02,99.5,12.50"
     );
     workspace.write_file("trades.csv", &text);
     let report = workspace.get_json(&format!("{SUBMIT} --ignore-column FeeCurrency"));
