@@ -47,6 +47,16 @@ impl RotationFiles {
         get_parent_directory(&self.key_file)
     }
 
+    /// A new key would replace a symbolic link, and leave only the revoked key in its target.
+    pub fn check_key_file(&self) -> Result<(), ConfigError> {
+        if self.key_file.is_symlink() {
+            let cause =
+                "the key file is a symbolic link; to replace the key, name the link's target";
+            return Err(ConfigError::new(&self.key_file, cause));
+        }
+        Ok(())
+    }
+
     /// Durably writes a key that did not exist before to [`Self::get_new_key_file`].
     pub fn generate_candidate(&self) -> Result<SecretKey, ConfigError> {
         let path = &self.new_key_file;

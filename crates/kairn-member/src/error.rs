@@ -65,6 +65,8 @@ pub enum MemberError {
     Storage(Arc<StorageError>),
     #[error("cannot write the next key: {0}")]
     KeyFile(String),
+    #[error("{0}")]
+    KeyFileIsLink(String),
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(

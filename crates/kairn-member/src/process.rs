@@ -144,6 +144,8 @@ impl Process<'_> {
     ) {
         while let Some((start, reply)) = rotations.recv().await {
             let new_key = node.context().role.check_active().and_then(|()| {
+                let check = self.key_files.check_key_file();
+                check.map_err(|error| MemberError::KeyFileIsLink(error.to_string()))?;
                 self.state.order.record_key_rotation(&start, node.node_epoch())?;
                 let key = self.key_files.generate_candidate();
                 Ok(key.map_err(|error| MemberError::KeyFile(error.to_string()))?.public_key())

@@ -154,6 +154,7 @@ impl From<MemberError> for ApiError {
                 Self::new(StatusCode::CONFLICT, "conflicts_with_release", error)
             }
             MemberError::BooksBehind | MemberError::OutboxNotIndexed => Self::unavailable(error),
+            MemberError::KeyFileIsLink(_) => Self::invalid(error),
             MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),

@@ -71,6 +71,7 @@ pub fn run(args: KeyArgs, output: Output) -> anyhow::Result<()> {
 /// Also returns the locked `FILE.lock`, because a concurrent run would rename or remove the new key.
 fn lock_rotation_files(key_file: &Path) -> anyhow::Result<(RotationFiles, File)> {
     let files = RotationFiles::new(Arc::new(LocalFileSystem), key_file, "new");
+    files.check_key_file()?;
     LocalFileSystem.create_directory(files.get_directory())?;
     let path = key_file.with_added_extension("lock");
     // An earlier run of another user may have left a file that this one can only read.

@@ -91,6 +91,18 @@ impl MajorityGuard {
         if self.force {
             return Ok(replica_count);
         }
+        // The ledger rejects such a removal, so the messages below must not recommend --force.
+        for signers in set.view.signer_sets.iter().filter(|_| removed.is_some() && !set.is_outdated)
+        {
+            let remaining_count = replicas.iter().filter(|it| signers.contains(&it.id)).count();
+            ensure!(
+                remaining_count > signers.len() / 2,
+                "an unsettled batch needs the signatures of a majority of replicas {}, and only \
+                 {remaining_count} of them would remain; add a replica first, or wait until an \
+                 earlier change is complete",
+                format_list(signers)
+            );
+        }
         // The others cannot reach a replica that still runs at its old address.
         let is_moving = |replica: &ReplicaEntry| {
             replica_count > 1

@@ -4,13 +4,14 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use kairn_api::{NetworkConfig, validate_address};
-use kairn_client::Client;
+use kairn_client::{Client, ClientError};
 use kairn_protocol::{Command, PublicKey, ReplicaId, ReplicaInfo};
 use serde_json::json;
 
 use super::replica_guards::{HistoryGuard, MajorityGuard, ReplicaSet};
 use crate::{
     commands::status::{collect_status, fetch_replicas},
+    exit::DefiniteFailure,
     output::{Output, format_table},
     session::SessionArgs,
 };
@@ -128,6 +129,7 @@ pub async fn replace_replica(
         let resulting_count = args.guard.check_change(&set, removed, Some(&new))?;
         history_guard.check_removal(&set.status.replicas, old, resulting_count)?;
         ensure!(!set.is_removed(new.id), "--id must be new, but replica {} was removed", new.id);
+        ensure!(new.key.is_valid(), "--public-key {} is not a valid Ed25519 public key", new.key);
         for replica in &set.replicas {
             ensure!(
                 replica.id != new.id && replica.key != new.key,
@@ -142,6 +144,12 @@ pub async fn replace_replica(
         // removal may need the new replica instead, so the addition follows in any case.
         let _ = wait_for_removal(client, old).await;
         let result = client.execute_exclusively(&Command::AddReplica(new)).await;
+        if let Err(ClientError::Rejected(rejection)) = result {
+            bail!(DefiniteFailure(format!(
+                "replica {old} was removed, but its successor was rejected: {rejection}; correct \
+                 that, and repeat this command to finish"
+            )));
+        }
         result
             .with_context(|| format!("replica {old} was removed; repeat this command to finish"))?;
     }
