@@ -11,7 +11,7 @@ use super::{
     dates::parse_earliest_date,
     instruction_flags::{InstructionFlag, parse_instruction_flag},
     price::Price,
-    title_labels::{list_labelled_dates, list_labelled_values},
+    title_labels::{list_inner_values, list_labelled_dates, list_labelled_values},
     totals::{Cell, Measure},
 };
 
@@ -286,12 +286,18 @@ pub(super) struct Title {
 }
 
 fn list_title_items(TitleRow { line, fields, .. }: &TitleRow) -> Vec<(Title, ColumnKind)> {
-    let values = list_labelled_values(fields).into_iter();
-    let values = values.map(|(name, value)| (name.to_owned(), value, classify_title(name)));
-    let dates = list_labelled_dates(fields, |it| classify_name(it) == ColumnKind::EffectiveDate);
-    // `Other` refuses a future date, and accepts a past one in any format.
-    let dates = dates.into_iter().map(|(name, date)| (name, date, ColumnKind::Other));
-    let items = values.chain(dates);
+    use ColumnKind::*;
+    let classify = |(name, value): (&str, _)| (name.to_owned(), value, classify_title(name));
+    let values = list_labelled_values(fields);
+    // The last word of a longer label, as in `Account ID`, must not count as any other kind.
+    let inner_values = (values.iter().flat_map(|it| list_inner_values(it.1)).map(classify))
+        .filter(|it| matches!(it.2, Status | Direction | BlockingFlag));
+    let dates = list_labelled_dates(fields, |it| classify_name(it) == EffectiveDate);
+    // `Other` refuses a future date, and accepts a past one that is not in ISO form.
+    let dates = dates.into_iter().map(|(name, date)| {
+        (name, date, parse_earliest_date(date).map_or(EffectiveDate, |_| Other))
+    });
+    let items = values.iter().copied().map(classify).chain(inner_values).chain(dates);
     items
         .map(|(name, value, kind)| (Title { line: *line, name, value: value.into() }, kind))
         .collect()

@@ -1,7 +1,5 @@
 //! Finds the labels and values in a title row that has several, such as `Desk:,Rates,Status:,New`.
 
-use super::dates::parse_earliest_date;
-
 const LABEL_SEPARATORS: [char; 2] = [':', '='];
 const ITEM_SEPARATORS: [char; 4] = [',', ';', '|', '\t'];
 /// As in `valid from`, or in `settlement date` after any other words.
@@ -15,7 +13,7 @@ pub(super) fn list_labelled_values(fields: &[String]) -> Vec<(&str, &str)> {
     while let Some(item) = items.next() {
         let Some((label, value)) = item.split_once(LABEL_SEPARATORS) else { continue };
         let value = match value.trim() {
-            "" => items.next_if(|next| !next.ends_with(LABEL_SEPARATORS)),
+            "" => items.next_if(|next| !has_label(next)),
             value => Some(value),
         };
         pairs.extend(value.map(|value| (label.trim(), value)));
@@ -23,7 +21,21 @@ pub(super) fn list_labelled_values(fields: &[String]) -> Vec<(&str, &str)> {
     pairs
 }
 
-/// Returns each date whose preceding words satisfy `is_label`, with or without a separator.
+/// A time such as `12:30` has none.
+fn has_label(item: &str) -> bool {
+    item.starts_with(char::is_alphabetic) && item.contains(LABEL_SEPARATORS)
+}
+
+/// Returns the words on both sides of each separator in `value`, as in `Rates Side=sell`.
+pub(super) fn list_inner_values(value: &str) -> Vec<(&str, &str)> {
+    let parts: Vec<_> = value.split(LABEL_SEPARATORS).collect();
+    let pairs = parts.windows(2).filter_map(|pair| {
+        Some((pair[0].split_whitespace().next_back()?, pair[1].split_whitespace().next()?))
+    });
+    pairs.collect()
+}
+
+/// Returns each word that starts with a digit or `T+`, and whose preceding words satisfy `is_label`.
 pub(super) fn list_labelled_dates(
     fields: &[String],
     is_label: impl Fn(&str) -> bool,
@@ -41,6 +53,7 @@ pub(super) fn list_labelled_dates(
         let starts = index.saturating_sub(MAX_LABEL_WORDS)..index;
         starts.rev().map(|start| words[start..index].join(" ")).find(|label| is_label(label))
     };
-    let dates = words.iter().enumerate().filter(|(_, word)| parse_earliest_date(word).is_some());
+    let is_date = |word: &str| word.starts_with(char::is_numeric) || word.starts_with("T+");
+    let dates = words.iter().enumerate().filter(|(_, word)| is_date(word));
     dates.filter_map(|(index, date)| Some((find_label(index)?, *date))).collect()
 }

@@ -70,6 +70,10 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Trades (value date 2.1.2140)", "value date"),
         ("Desk: Rates | Status: cancelled", "Status"),
         ("Desk:,,Side:,sell", "Side"),
+        ("Desk=Rates Side=sell", "Side"),
+        ("Desk:,,Status: cancelled", "Status"),
+        ("Desk: Rates / Value date: 09-Feb-2140", "Value date"),
+        ("Desk,Rates,Settlement date,T+2", "Settlement date"),
     ] {
         workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
         workspace.expect_error(SUBMIT, 1, &format!("line 3: {label} is "));
