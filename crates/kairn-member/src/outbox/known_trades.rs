@@ -3,6 +3,7 @@
 //! Such a row has the date and id of a pending trade. If it conflicts, that trade must not settle
 //! meanwhile. If it matches, the trade's settlement may be what frees the quota.
 
+mod delayed;
 mod expired;
 mod matches;
 
@@ -22,6 +23,7 @@ use super::{
     CommandRequest, NewTrade, OutboxState, RowId,
     ahead::{RowScope, send_ahead},
     pause::defer_refused_groups,
+    queue::unpack_trades,
 };
 use crate::{
     BookedTrade, Books, MemberError, PendingTrade, context::Context, continuity::wait_for_network,
@@ -41,6 +43,7 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
     tokio::select! {
         biased;
         result = handle_refused_rows(context) => result,
+        never = delayed::hold_delayed_conflicts(context) => match never {},
         never = matches::prioritise_matches(context) => match never {},
         never = expired::hold_expired_conflicts(context) => match never {},
         never = defer_refused_groups(context) => match never {},
@@ -140,21 +143,39 @@ fn create_hold_request(context: &Context, trades: Vec<TradeNumber>) -> CommandRe
     request.expect("trades has at most MAX_COMMAND_ITEMS")
 }
 
-async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
+/// Returns whether the ledger has applied each command, which may still have skipped a trade.
+async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) -> bool {
+    let mut is_applied = true;
     for conflicts in conflicts.chunks(MAX_COMMAND_ITEMS) {
         let (reply, receiver) = oneshot::channel();
         context.outbox.update(|state| {
             // Once a row has its answer, the back office may have released the trade.
             let unanswered = conflicts.iter().filter(|(row, _)| state.unanswered.has_row(row));
-            let trades = Vec::from_iter(unanswered.map(|(_, number)| *number));
-            if trades.is_empty() {
+            let (rows, trades): (FxHashSet<_>, Vec<_>) = unanswered.copied().unzip();
+            if trades.is_empty() || state.check_active().is_err() {
                 return;
             }
-            state.push_request(create_hold_request(context, trades), reply);
             // A row that is signed already would be superseded by the hold, and not report it.
-            state.start_fence();
+            if state.has_signed_row(&rows) {
+                state.start_fence();
+            }
+            // Under a later sequence, the hold could undo a release that follows the row's answer.
+            let sequence = state.sequences.take_next();
+            state.push_request(create_hold_request(context, trades).with_sequence(sequence), reply);
+            state.fence_displaced_groups();
         });
         // After a failure, the next search finds the trades again.
-        drop(receiver.await);
+        is_applied &= matches!(receiver.await, Ok(Ok(_)));
+    }
+    is_applied
+}
+
+impl OutboxState {
+    /// Returns whether an open group has one of `rows`, which have the conflict flag.
+    fn has_signed_row(&self, rows: &FxHashSet<RowId>) -> bool {
+        let flagged = self.open.values().filter(|open| open.holds_conflicts);
+        let mut trades =
+            flagged.filter_map(|open| open.decode_group()).flat_map(|it| unpack_trades(&it));
+        trades.any(|trade| rows.contains(&RowId::new(&trade, true)))
     }
 }

@@ -126,6 +126,15 @@ impl UnansweredRows {
         self.rows.contains_key(&subject) || self.has_variant(subject)
     }
 
+    /// Returns the rows that hold the counterparty's trade that `matching_row` would match.
+    pub fn iter_conflicts(&self, matching_row: RowId) -> impl Iterator<Item = RowId> {
+        let subject = matching_row.subject;
+        let variants = self.variants.get(&subject).into_iter().flat_map(FxHashMap::keys);
+        let all_terms = self.rows.get(&subject).map(|(terms, _)| terms).into_iter().chain(variants);
+        let rows = all_terms.map(move |&terms| RowId { subject, terms });
+        rows.filter(move |row| row.is_conflict_with(&matching_row))
+    }
+
     /// Returns true only if `id` is unanswered, and no other row has its subject.
     pub fn is_sole_row(&self, id: &RowId) -> bool {
         self.has_row(id) && !self.has_variant(id.subject)

@@ -1,5 +1,6 @@
 //! Member nodes against real replicas.
 
+mod allowance;
 mod api;
 mod backlog_api;
 mod cached_names;

@@ -1,0 +1,130 @@
+//! The outbox while the leader delays its groups, because the collecting batch is ahead of its allowance.
+
+use std::time::Duration;
+
+use kairn_member::{MemberNode, NewTrade};
+use kairn_protocol::*;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+const MAX_BATCH_TRADES: u64 = 1000;
+/// The allowance needs over 13 s to reach this count.
+const BURST_COUNT: u64 = MAX_BATCH_TRADES / 2;
+const OBSERVATION_TIME: Duration = Duration::from_secs(2);
+const HELD_ACK: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+
+/// The seller's `trade`, with index 0, is in a batch whose funding waits for the seller.
+/// The seller's burst into the next batch makes the leader delay every trade group.
+struct DelayFixture {
+    fixture: Fixture,
+    buyer: MemberNode,
+    seller: MemberNode,
+    trade: TradeNumber,
+}
+
+impl DelayFixture {
+    async fn start(rules_version: u32, limit: AgreementLimit, burst_count: u64) -> Self {
+        let parameters = Parameters {
+            max_batch_trades: MAX_BATCH_TRADES as u32,
+            batch_interval_ms: 30_000,
+            funding_timeout_ms: 10_000,
+            ..create_parameters()
+        };
+        let mut fixture = Fixture::start_with_rules(1, parameters, rules_version).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let command = Command::SetAgreements(vec![Agreement { submitter: SELLER, limit }]);
+        buyer.execute_command(command, None).await.unwrap();
+        seller.set_funding_enabled(false).await.unwrap();
+        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+        // The buyer's own trade keeps funding open even if `trade` is unmatched.
+        submit_trades(&buyer, 1..2).await;
+        wait_for_open_call(&buyer).await;
+        submit_trades(&seller, 1000..1000 + burst_count).await;
+        Self { fixture, buyer, seller, trade }
+    }
+
+    /// Returns whether `trade` is pending after its batch has settled.
+    async fn close_funding(&self) -> bool {
+        let trade = self.trade;
+        sleep(OBSERVATION_TIME).await;
+        self.seller.set_funding_enabled(true).await.unwrap();
+        await_bounded(self.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+        self.buyer.read_books(move |books| books.find_pending(trade).is_some()).await
+    }
+}
+
+fn create_conflicting_row() -> NewTrade {
+    let mut row = create_trades(BUYER, 0..1)[0];
+    row.terms.amount += 1;
+    row
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_conflicting_row_holds_its_trade_until_a_release() {
+    // With 600 earlier rows in flight, the conflicting row is not signed yet.
+    for (rules_version, earlier_count) in [(RULES_4, 0), (RULES_VERSION, 0), (RULES_VERSION, 600)] {
+        let delay =
+            DelayFixture::start(rules_version, AgreementLimit::Unlimited, BURST_COUNT).await;
+        let DelayFixture { buyer, trade, .. } = &delay;
+        let earlier_rows = create_trades(BUYER, 2000..2000 + earlier_count);
+        let earlier = buyer.submit_trades(earlier_rows).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        let submission = buyer.submit_trades(vec![create_conflicting_row()]).await.unwrap();
+        assert!(delay.close_funding().await, "the disputed trade settled");
+        assert_eq!(buyer.get_outbox_status().trade_count as u64, earlier_count + 1);
+
+        assert_eq!(await_bounded(submission.wait_for_acks()).await.unwrap(), [HELD_ACK]);
+        let acks = await_bounded(earlier.wait_for_acks()).await.unwrap();
+        assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
+        buyer.execute_command(Command::Release { trade: *trade }, None).await.unwrap();
+        wait_for_batches(buyer, 1).await;
+        wait_for_batches(buyer, 1).await;
+        assert_buyer_books(buyer, 10 * (2 + BURST_COUNT + earlier_count), 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_conflicting_row_holds_its_trade_after_a_restart() {
+    let mut delay =
+        DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+    delay.buyer.submit_trades(vec![create_conflicting_row()]).await.unwrap();
+    delay.fixture.set_isolated(BUYER, true);
+    assert_eq!(delay.buyer.list_queued_trades().await.unwrap().len(), 1);
+    delay.buyer.shut_down().await;
+    delay.fixture.set_isolated(BUYER, false);
+    delay.buyer = delay.fixture.start_node(BUYER).await;
+    assert!(delay.close_funding().await, "the disputed trade settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_row_holds_nothing_without_a_conflict_or_without_the_flag() {
+    let matching_row = create_trades(BUYER, 0..1)[0];
+    let mut row_of_own_trade = create_trades(BUYER, 1..2)[0];
+    row_of_own_trade.terms.amount += 1;
+    for (row, holds_conflicts) in
+        [(matching_row, true), (row_of_own_trade, true), (create_conflicting_row(), false)]
+    {
+        let delay =
+            DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+        delay.buyer.submit_trades_with_flag(&[row], Some(holds_conflicts)).await.unwrap();
+        delay.close_funding().await;
+        assert_eq!(delay.buyer.get_outbox_status().trade_count, 1);
+        assert_buyer_books(&delay.buyer, 20, BURST_COUNT).await;
+    }
+}
+
+/// Returns whether a trade rolls although the buyer matches it while its funding is open.
+async fn check_matched_trade_rolls(burst_count: u64) -> bool {
+    let delay =
+        DelayFixture::start(RULES_VERSION, AgreementLimit::MatchedUnlimited, burst_count).await;
+    delay.buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
+    delay.close_funding().await
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue F337")]
+async fn match_during_funding_settles_after_a_burst_into_the_next_batch() {
+    assert!(!check_matched_trade_rolls(5).await, "the trade rolled without a burst");
+    assert!(!check_matched_trade_rolls(BURST_COUNT).await, "known issue F337: the trade rolled");
+}
