@@ -8,9 +8,9 @@ import httpx
 import kairn
 
 
-def start_proxy(address, handle_first_submission, rewrite_path=lambda path: path):
+def start_proxy(address, handle_first_submission, rewrite_path=lambda path: path, prefix="POST"):
     """`handle_first_submission` gets a function that forwards the request, and returns the response,
-    or None to drop it."""
+    or None to drop it. It gets the first request whose request line starts with `prefix`."""
     callbacks = [handle_first_submission]
 
     class Handler(BaseHTTPRequestHandler):
@@ -22,7 +22,7 @@ def start_proxy(address, handle_first_submission, rewrite_path=lambda path: path
                 options = {"headers": headers, "trust_env": False, "timeout": timeout_seconds}
                 return httpx.request(self.command, url, content=content, **options)
 
-            is_first = self.command == "POST" and callbacks
+            is_first = self.requestline.startswith(prefix) and callbacks
             response = callbacks.pop()(forward_request) if is_first else forward_request()
             if response is None:
                 return

@@ -49,9 +49,14 @@ pub(super) async fn wait_for_own_commands(node: &MemberNode) {
     });
 }
 
-/// Returns whether the books have caught up since the start, and show every confirmed command.
+/// Returns whether the books have caught up since the start, and show every confirmed command, including
+/// those that another node confirmed before this one's claim.
 pub(super) fn are_books_readable(node: &MemberNode) -> bool {
-    node.is_ready() && node.context().late_command_count.load(Ordering::SeqCst) == 0
+    let context = node.context();
+    let claim_index = context.role.get_state().claim_index;
+    node.is_ready()
+        && context.progress.borrow().cursor >= claim_index
+        && context.late_command_count.load(Ordering::SeqCst) == 0
 }
 
 /// Returns whether the books reach the end of the log, as `identity` gives it, in time.

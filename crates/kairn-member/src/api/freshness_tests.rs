@@ -203,6 +203,16 @@ async fn command_that_waits_for_a_claim_ends_when_the_node_stops() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn promoted_node_serves_no_read_before_its_books_reach_the_claim() {
+    let (_fixture, node, state) = start_idle_buyer().await;
+    let cursor = node.context().progress.borrow().cursor;
+    for (claim_index, is_readable) in [(cursor + 1, false), (cursor, true)] {
+        node.context().role.state.send_modify(|role| role.claim_index = claim_index);
+        assert_eq!(state.get_ready_node().is_ok(), is_readable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_poll_continues_on_the_next_node() {
     let (mut fixture, node, state) = start_idle_buyer().await;
     let books_guard = node.context().books.read().await;

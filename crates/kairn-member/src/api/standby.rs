@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 use super::{
     ApiState,
     error::{ApiError, ApiResult, Query},
+    freshness::{CATCH_UP_TIMEOUT, wait_while_running},
     names::Names,
     responses::stream_named_items,
     state::NETWORK_TIMEOUT,
@@ -43,8 +44,10 @@ pub(super) async fn promote_node(
     let promotion = node.request_promotion(start, parameters.holds_released_trades == Some(true));
     let epoch = timeout(NETWORK_TIMEOUT, promotion).await;
     let epoch =
-        epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))?;
-    Ok(Json(Promotion { node_epoch: epoch?.0 }))
+        epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))??;
+    // Reads get 503 until the books reach the claim.
+    wait_while_running(&node, CATCH_UP_TIMEOUT, node.context().wait_until_acting()).await;
+    Ok(Json(Promotion { node_epoch: epoch.0 }))
 }
 
 #[derive(Deserialize, IntoParams)]

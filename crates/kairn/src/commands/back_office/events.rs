@@ -1,13 +1,18 @@
 //! `kairn events`: the member's events from a cursor.
 
+use std::time::Duration;
+
 use kairn_member::api::{
-    ApiClient,
+    ApiClient, ApiClientError,
     types::{EventPage, EventView, TradeView},
 };
+use tokio::time::{Instant, sleep};
 
 use crate::output::Output;
 
 const LONG_POLL_MS: u64 = 20_000;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct EventsArgs {
@@ -30,7 +35,7 @@ pub async fn list_events(
     let mut cursor = args.after;
     loop {
         let wait_ms = if args.follow || cursor < status.cursor.0 { LONG_POLL_MS } else { 0 };
-        let page = client.list_events(cursor, wait_ms).await?;
+        let page = fetch_page(client, cursor, wait_ms).await?;
         cursor = page.next_cursor.0;
         let is_last = !args.follow && cursor >= status.cursor.0;
         if is_last || !page.events.is_empty() {
@@ -39,6 +44,20 @@ pub async fn list_events(
                 return Ok(());
             }
         }
+    }
+}
+
+/// Repeats a request that gets 503, as during a key rotation.
+async fn fetch_page(client: &ApiClient, cursor: u128, wait_ms: u64) -> anyhow::Result<EventPage> {
+    let mut deadline = None;
+    loop {
+        let result = client.list_events(cursor, wait_ms).await;
+        let is_unavailable = matches!(result, Err(ApiClientError::Response { status: 503, .. }));
+        let now = Instant::now();
+        if !is_unavailable || now >= *deadline.get_or_insert(now + RETRY_TIMEOUT) {
+            return Ok(result?);
+        }
+        sleep(RETRY_DELAY).await;
     }
 }
 
