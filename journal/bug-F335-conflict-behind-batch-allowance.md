@@ -41,7 +41,7 @@ A search of 100,000 pending trades of counterparties against 1,000,000 queued ro
 Each search that finds a conflict sends one hold, and at most one fence.
 
 **Limits.** The trade can still settle if its funding closes before the hold arrives: up to 400 ms and a round trip after the row, or about 2 s between two searches with many pending trades.
-As at a quota, a delayed row with invalid terms, such as an amount of 0, also holds the counterparty's trade with its date and id.
+A delayed row with an invalid amount held the trade too, which is [F346](bug-F346-invalid-delayed-row-holds-trade.md).
 
 **Tests.** `delayed_conflicting_row_holds_its_trade_until_a_release` and `delayed_conflicting_row_holds_its_trade_after_a_restart` fail without the fix.
 `delayed_row_holds_nothing_without_a_conflict_or_without_the_flag` guards against a wrong hold.

@@ -5,11 +5,15 @@
 
 use std::collections::hash_map::Entry;
 
-use kairn_protocol::MemberId;
+use kairn_protocol::{MemberId, limits::MAX_AMOUNT};
 use rustc_hash::FxHashMap;
 
 use super::{NewTrade, submission::Waiter};
 use crate::request_order::TradeSubject;
+
+/// Set in the counterparty of a row whose quantity or amount is out of range. No member has such an id, so
+/// the row conflicts with no trade, as in the ledger.
+const INVALID_TERMS_BIT: u16 = 1 << 15;
 
 /// Identifies a submitted trade with all its terms and its conflict flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -24,6 +28,9 @@ impl RowId {
         let (key, MemberId(counterparty)) =
             (trade.trade_id.compute_key(), trade.terms.counterparty);
         let hash = key.hash_terms(&trade.terms) ^ trade.terms.side as u64;
+        let amounts = [trade.terms.quantity, trade.terms.amount];
+        let is_valid = amounts.iter().all(|amount| (1..=MAX_AMOUNT).contains(amount));
+        let counterparty = if is_valid { counterparty } else { counterparty | INVALID_TERMS_BIT };
         Self {
             subject: TradeSubject::from_key(trade.trade_date, key),
             terms: hash << 17 | u64::from(counterparty) << 1 | u64::from(holds_conflicts),

@@ -114,6 +114,18 @@ async fn delayed_row_holds_nothing_without_a_conflict_or_without_the_flag() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn delayed_row_with_an_invalid_quantity_or_amount_holds_nothing() {
+    for (quantity, amount) in [(1, 0), (0, 10), (1, 1 << 63)] {
+        let delay =
+            DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+        let mut row = create_conflicting_row();
+        (row.terms.quantity, row.terms.amount) = (quantity, amount);
+        delay.buyer.submit_trades(vec![row]).await.unwrap();
+        assert!(!delay.close_funding().await, "{quantity} for {amount} held the trade");
+    }
+}
+
 /// Returns whether a trade rolls although the buyer matches it while its funding is open.
 async fn check_matched_trade_rolls(burst_count: u64) -> bool {
     let delay =
