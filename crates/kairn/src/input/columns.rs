@@ -293,8 +293,9 @@ fn list_title_items(TitleRow { line, fields, .. }: &TitleRow) -> Vec<(Title, Col
     let inner_values = (values.iter().flat_map(|it| list_inner_values(it.1)).map(classify))
         .filter(|it| matches!(it.2, Status | Direction | BlockingFlag));
     let dates = list_labelled_dates(fields, |it| classify_name(it) == EffectiveDate);
+    let dates = dates.into_iter().filter(|it| classify_column(&it.0) != UnrelatedDate);
     // `Other` refuses a future date, and accepts a past one that is not in ISO form.
-    let dates = dates.into_iter().map(|(name, date)| {
+    let dates = dates.map(|(name, date)| {
         (name, date, parse_earliest_date(date).map_or(EffectiveDate, |_| Other))
     });
     let items = values.iter().copied().map(classify).chain(inner_values).chain(dates);

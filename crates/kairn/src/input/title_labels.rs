@@ -35,25 +35,30 @@ pub(super) fn list_inner_values(value: &str) -> Vec<(&str, &str)> {
     pairs.collect()
 }
 
-/// Returns each word that starts with a digit or `T+`, and whose preceding words satisfy `is_label`.
+/// Returns each word that starts with a digit or `T+`, with the text since the previous separator or
+/// such word, if the last words of that text satisfy `is_label`.
 pub(super) fn list_labelled_dates(
     fields: &[String],
     is_label: impl Fn(&str) -> bool,
 ) -> Vec<(String, &str)> {
-    let is_separator = |character: char| {
-        character.is_whitespace()
-            || LABEL_SEPARATORS.contains(&character)
-            || ITEM_SEPARATORS.contains(&character)
-            || "()[]".contains(character)
-    };
-    let words = fields.iter().flat_map(|field| field.split(is_separator));
-    let words = words.map(|word| word.trim_matches(['-', '.']));
-    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
-    let find_label = |index: usize| {
-        let starts = index.saturating_sub(MAX_LABEL_WORDS)..index;
-        starts.rev().map(|start| words[start..index].join(" ")).find(|label| is_label(label))
-    };
-    let is_date = |word: &str| word.starts_with(char::is_numeric) || word.starts_with("T+");
-    let dates = words.iter().enumerate().filter(|(_, word)| is_date(word));
-    dates.filter_map(|(index, date)| Some((find_label(index)?, *date))).collect()
+    let (mut label, mut dates) = (Vec::<&str>::new(), Vec::new());
+    let items = fields.iter().flat_map(|field| field.split(ITEM_SEPARATORS));
+    for part in items.flat_map(|item| item.split(LABEL_SEPARATORS)) {
+        let words = part.split([' ', '(', ')', '[', ']']).map(|it| it.trim_matches(['-', '.']));
+        for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
+            if word.starts_with(char::is_numeric) || word.starts_with("T+") {
+                let mut starts = label.len().saturating_sub(MAX_LABEL_WORDS)..label.len();
+                if starts.any(|start| is_label(&label[start..].join(" "))) {
+                    dates.push((label.join(" "), word));
+                }
+                label.clear();
+            } else {
+                if index == 0 {
+                    label.clear();
+                }
+                label.push(word);
+            }
+        }
+    }
+    dates
 }

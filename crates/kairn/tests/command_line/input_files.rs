@@ -67,12 +67,12 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Desk:,Rates,Settlement date:,2140-01-02,,,", "Settlement date"),
         ("Desk,Rates,Settlement date,2140-01-02", "Settlement date"),
         ("Count: 1; Value date: 2140-01-02", "Value date"),
-        ("Trades (value date 2.1.2140)", "value date"),
+        ("Trades (value date 2.1.2140)", "Trades value date"),
         ("Desk: Rates | Status: cancelled", "Status"),
         ("Desk:,,Side:,sell", "Side"),
         ("Desk=Rates Side=sell", "Side"),
         ("Desk:,,Status: cancelled", "Status"),
-        ("Desk: Rates / Value date: 09-Feb-2140", "Value date"),
+        ("Desk: Rates / Value date: 09-Feb-2140", "Rates / Value date"),
         ("Desk,Rates,Settlement date,T+2", "Settlement date"),
     ] {
         workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
@@ -86,12 +86,14 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
     let text = format!(
         "Trades in EUR\nDesk:,Rates,Status:,,Side:,buy,Maturity:,2140-01-02,Time: 12:30\n\
-         Value date 2.1.2020\nDate (UTC): 2020-01-02\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
+         Value date 2.1.2020\nDate (UTC): 2020-01-02\nNext coupon payment date: 2140-01-02\n\
+         Dividend payment date,2140-01-02\nNext value date: 2140-01-02\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
          Price (%),Net Amount (EUR)\n\
          {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02,99.5,12.50"
     );
     workspace.write_file("trades.csv", &text);
-    let report = workspace.get_json(&format!("{SUBMIT} --ignore-column FeeCurrency"));
+    let report = workspace
+        .get_json(&format!("{SUBMIT} --ignore-column FeeCurrency --ignore-column NextValueDate"));
     assert_eq!(report["accepted"], 1);
 }
 
