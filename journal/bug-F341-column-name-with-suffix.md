@@ -19,6 +19,7 @@ The files of `submit` showed it in 2 of 2 runs, and are refused without the suff
 **Cause.** `classify_name` (`kairn/src/input/columns.rs`) compares the whole normalised name, here `cancelledyn`, so the column is `Other`. `Y` is no keyword there, and `parse_earliest_date` knows neither eight digits nor a month's name.
 
 **Fix.** A name that is otherwise unknown is classified again without a final `(...)` or `[...]`. An amount or a quantity stays unchecked, because the suffix may change its unit ([F244](bug-F244-total-under-other-column.md)), and so does a price whose suffix is no currency.
+That removed too many suffixes, which caused F347 and F349. Their fixes narrow it to choices, date formats and currencies.
 
 **Cost.** Such a column is now refused where it would be without its suffix, as for a past settlement date that is not in ISO form.
 

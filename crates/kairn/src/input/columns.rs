@@ -98,20 +98,23 @@ fn classify_column(name: &str) -> ColumnKind {
     .unwrap_or(ColumnKind::Other)
 }
 
-/// Splits `Cancelled (Y/N)` or `Price [EUR]` into the name and its unit or format.
-fn split_suffix(name: &str) -> Option<(&str, &str)> {
-    name.trim_end_matches([' ', '?', ':']).strip_suffix([')', ']'])?.rsplit_once(['(', '['])
-}
-
-/// A suffix can change the unit of a number, as in `Amount (EUR)`, `Qty (000s)` or `Price (%)`.
+/// Classifies `Cancelled (Y/N)`, `Value Date [YYYYMMDD]` or `Price (EUR)`. Any other suffix can change
+/// the meaning or the unit, as in `Hold (reason)` or `Price (%)`, and any other kind would not refuse a
+/// future date, as `Other` does.
 fn classify_without_suffix(name: &str) -> Option<ColumnKind> {
-    let (stem, suffix) = split_suffix(name)?;
-    let is_currency = is_common_currency(suffix.trim()) || matches!(suffix.trim(), "€" | "£" | "$");
-    match classify_name(stem) {
-        ColumnKind::Amount | ColumnKind::Quantity => None,
-        ColumnKind::Price if !is_currency => None,
-        kind => Some(kind),
-    }
+    use ColumnKind::*;
+    let name = name.trim_end_matches([' ', '?', ':']).strip_suffix([')', ']'])?;
+    let (stem, suffix) = name.rsplit_once(['(', '['])?;
+    let (kind, suffix) = (classify_name(stem), suffix.trim());
+    let is_format = match kind {
+        BlockingFlag | RequiredFlag | MatchedFlag | Direction | Status | Mode => {
+            suffix.contains('/') || suffix.contains(" or ")
+        }
+        EffectiveDate => normalize_name(suffix).chars().all(|it| matches!(it, 'y' | 'm' | 'd')),
+        Price => is_common_currency(suffix) || matches!(suffix, "€" | "£" | "$"),
+        _ => false,
+    };
+    is_format.then_some(kind)
 }
 
 fn is_common_currency(word: &str) -> bool {
@@ -207,12 +210,11 @@ fn classify_name(name: &str) -> ColumnKind {
 
 /// Above the header, an amount is a total, and a date may be that of the export or its period.
 fn classify_title(name: &str) -> ColumnKind {
-    let stem = split_suffix(name).map_or(name, |(stem, _)| stem);
     match classify_column(name) {
         ColumnKind::Amount | ColumnKind::Quantity | ColumnKind::EndDate => {
             ColumnKind::UnrelatedDate
         }
-        _ if normalize_name(stem) == "date" => ColumnKind::UnrelatedDate,
+        _ if normalize_name(name) == "date" => ColumnKind::UnrelatedDate,
         kind => kind,
     }
 }
@@ -290,8 +292,12 @@ fn list_title_items(TitleRow { line, fields, .. }: &TitleRow) -> Vec<(Title, Col
     let classify = |(name, value): (&str, _)| (name.to_owned(), value, classify_title(name));
     let values = list_labelled_values(fields);
     // The last word of a longer label, as in `Account ID`, must not count as any other kind.
-    let inner_values = (values.iter().flat_map(|it| list_inner_values(it.1)).map(classify))
-        .filter(|it| matches!(it.2, Status | Direction | BlockingFlag));
+    let inner_values = (values.iter().flat_map(|it| list_inner_values(it.1)).map(classify)).filter(
+        |(_, value, kind)| match kind {
+            BlockingFlag => value.starts_with(char::is_alphabetic),
+            kind => matches!(kind, Status | Direction),
+        },
+    );
     let dates = list_labelled_dates(fields, |it| classify_name(it) == EffectiveDate);
     let dates = dates.into_iter().filter(|it| classify_column(&it.0) != UnrelatedDate);
     // `Other` refuses a future date, and accepts a past one that is not in ISO form.

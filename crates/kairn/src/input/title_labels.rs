@@ -4,6 +4,8 @@ const LABEL_SEPARATORS: [char; 2] = [':', '='];
 const ITEM_SEPARATORS: [char; 4] = [',', ';', '|', '\t'];
 /// As in `valid from`, or in `settlement date` after any other words.
 const MAX_LABEL_WORDS: usize = 2;
+/// As in `1.2.27`. A shorter number may be a count or a page.
+const MIN_DATE_LENGTH: usize = 6;
 
 /// Returns each label that ends with `:` or `=`, and its value, which may be in the next field.
 pub(super) fn list_labelled_values(fields: &[String]) -> Vec<(&str, &str)> {
@@ -23,7 +25,7 @@ pub(super) fn list_labelled_values(fields: &[String]) -> Vec<(&str, &str)> {
 
 /// A time such as `12:30` has none.
 fn has_label(item: &str) -> bool {
-    item.starts_with(char::is_alphabetic) && item.contains(LABEL_SEPARATORS)
+    item.split_once(LABEL_SEPARATORS).is_some_and(|(label, _)| !label.ends_with(char::is_numeric))
 }
 
 /// Returns the words on both sides of each separator in `value`, as in `Rates Side=sell`.
@@ -35,8 +37,8 @@ pub(super) fn list_inner_values(value: &str) -> Vec<(&str, &str)> {
     pairs.collect()
 }
 
-/// Returns each word that starts with a digit or `T+`, with the text since the previous separator or
-/// such word, if the last words of that text satisfy `is_label`.
+/// Returns each date that starts with a digit or `T+`, with the text since the previous separator or
+/// number, if the last words of that text satisfy `is_label`.
 pub(super) fn list_labelled_dates(
     fields: &[String],
     is_label: impl Fn(&str) -> bool,
@@ -48,7 +50,8 @@ pub(super) fn list_labelled_dates(
         for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
             if word.starts_with(char::is_numeric) || word.starts_with("T+") {
                 let mut starts = label.len().saturating_sub(MAX_LABEL_WORDS)..label.len();
-                if starts.any(|start| is_label(&label[start..].join(" "))) {
+                let is_date = word.len() >= MIN_DATE_LENGTH || word.starts_with("T+");
+                if is_date && starts.any(|start| is_label(&label[start..].join(" "))) {
                     dates.push((label.join(" "), word));
                 }
                 label.clear();

@@ -48,6 +48,7 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Cancelled (Y/N)", "Y", "N"),
         ("Price [EUR]", "12.50", "1.25"),
         ("Value Date (YYYYMMDD)", "21400102", "20200102"),
+        ("Date (Value)", "2140-01-02", "2020-01-02"),
         ("Net Amount", "1260", "1250"),
         ("Qty", "11", "10"),
         ("counterparty", "OTHRDEFF", "SELLFRPPXXX"),
@@ -71,6 +72,8 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Desk: Rates | Status: cancelled", "Status"),
         ("Desk:,,Side:,sell", "Side"),
         ("Desk=Rates Side=sell", "Side"),
+        ("Date (settlement): 2140-01-02", "Date (settlement)"),
+        ("Desk:,Rates,Status:,Cancelled at 12:30", "Status"),
         ("Desk:,,Status: cancelled", "Status"),
         ("Desk: Rates / Value date: 09-Feb-2140", "Rates / Value date"),
         ("Desk,Rates,Settlement date,T+2", "Settlement date"),
@@ -87,9 +90,10 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
     let text = format!(
         "Trades in EUR\nDesk:,Rates,Status:,,Side:,buy,Maturity:,2140-01-02,Time: 12:30\n\
          Value date 2.1.2020\nDate (UTC): 2020-01-02\nNext coupon payment date: 2140-01-02\n\
-         Dividend payment date,2140-01-02\nNext value date: 2140-01-02\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
-         Price (%),Net Amount (EUR)\n\
-         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02,99.5,12.50"
+         Dividend payment date,2140-01-02\nNext value date: 2140-01-02\n\
+         Trades by value date - 1 trade\nReport: Trades to hold: 2\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
+         Price (%),Net Amount (EUR),Side (Counterparty),Hold (reason)\n\
+         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02,99.5,12.50,sell,late"
     );
     workspace.write_file("trades.csv", &text);
     let report = workspace
