@@ -1,6 +1,6 @@
 # F325: a cancellation that withdraws a queued trade waits 30 s at a key rotation, and then has an unknown outcome
 
-Status: fixed
+Status: open
 
 A model testing the fix of [F318](bug-F318-hold-waits-for-replaced-node.md) found it. That fix is incomplete, and this is no regression. It is minor, and needs no fault.
 
@@ -11,11 +11,11 @@ With continuous cancellations, all 4 threads were blocked within 24 rotations. T
 **Cause.** `QueuedTrades::withdraw_selected` (`kairn-member/src/api/queued_trades.rs`) calls `wait_for_log_end` under a plain `timeout`. The rotation stops that node, so its cursor never advances.
 By the code, `ExpiredAnswers::merge_acks` (`api/expired_trades.rs`) and `check_repeated_rows` (`released_conflicts.rs`) wait in the same way, until the submission's timeout.
 
-**Fix.** All three waits end when the node stops (`run_until_stopped` in `api/freshness.rs`), with the result that they had at their timeout: 504 for the withdrawal, `unknown` for the expired row, and 503 for the repeated submission.
+**Partial fix.** All three waits end when the node stops (`run_until_stopped` in `api/freshness.rs`), with the result that they had at their timeout: 504 for the withdrawal, `unknown` for the expired row, and 503 for the repeated submission.
 The withdrawal's outcome stays unknown, because only the books show whether a trade with that id was accepted meanwhile. The caller must still repeat the request, which the Python client does itself.
 
 **Rejected.** Ending `Context::wait_for_log_end` itself: the node's own tasks share it, and `check_repeated_rows` also waits elsewhere.
 
-**Cost.** None.
+**Why it is open.** The wait is gone, but the 504 remains, and the repeat reports the withdrawn trade as absent. A definite answer needs the request to continue on the next node, which was not attempted.
 
-**Test.** The three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, 20 cancellations got their 504 within 2 s. The previous program took 30 s.
+**Tests.** `tests/known_issues/test_cancellation_at_key_rotation.py` shows the 504, a race. The wait is covered by the three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, 20 cancellations got their 504 within 2 s. The previous program took 30 s.
