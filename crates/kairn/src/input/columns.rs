@@ -107,7 +107,7 @@ fn classify_without_suffix(name: &str) -> Option<ColumnKind> {
     let (stem, suffix) = name.rsplit_once(['(', '['])?;
     let (kind, suffix) = (classify_name(stem), suffix.trim());
     let is_format = match kind {
-        BlockingFlag | RequiredFlag | MatchedFlag | Direction | Status | Mode => {
+        BlockingFlag | RequiredFlag | MatchedFlag | Direction | Type | Status | Mode => {
             suffix.contains('/') || suffix.contains(" or ")
         }
         EffectiveDate => normalize_name(suffix).chars().all(|it| matches!(it, 'y' | 'm' | 'd')),
@@ -299,7 +299,9 @@ fn list_title_items(TitleRow { line, fields, .. }: &TitleRow) -> Vec<(Title, Col
         },
     );
     let dates = list_labelled_dates(fields, |it| classify_name(it) == EffectiveDate);
-    let dates = dates.into_iter().filter(|it| classify_column(&it.0) != UnrelatedDate);
+    let dates = dates.into_iter().filter(|(name, _)| {
+        normalize_name(name).ends_with("valuedate") || classify_column(name) != UnrelatedDate
+    });
     // `Other` refuses a future date, and accepts a past one that is not in ISO form.
     let dates = dates.map(|(name, date)| {
         (name, date, parse_earliest_date(date).map_or(EffectiveDate, |_| Other))

@@ -46,7 +46,8 @@ pub(super) fn list_labelled_dates(
     let (mut label, mut dates) = (Vec::<&str>::new(), Vec::new());
     let items = fields.iter().flat_map(|field| field.split(ITEM_SEPARATORS));
     for part in items.flat_map(|item| item.split(LABEL_SEPARATORS)) {
-        let words = part.split([' ', '(', ')', '[', ']']).map(|it| it.trim_matches(['-', '.']));
+        let words = part.split_whitespace().flat_map(|it| it.split(['(', ')', '[', ']']));
+        let words = words.map(|it| it.trim_matches(['-', '.']));
         for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
             if word.starts_with(char::is_numeric) || word.starts_with("T+") {
                 let mut starts = label.len().saturating_sub(MAX_LABEL_WORDS)..label.len();
