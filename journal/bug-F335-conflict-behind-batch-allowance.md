@@ -38,6 +38,7 @@ Skipping the search while the client reports the network as unavailable: that re
 
 **Cost.** Nothing for each trade. While groups are answered within 200 ms, the node only reads its open commands five times a second. Otherwise, as under overload, it searches for 2% of one core's time.
 A search of 100,000 pending trades of counterparties against 1,000,000 queued rows took 32 ms (dev profile, loaded machine). The share grows once a search takes 40 ms, up to a fifth at 500 ms. No overload benchmark was run.
+At the peak on 1-core replicas, three alternating runs before and after this and other small fixes gave medians of 326 and 332 s of host processor time, an ack p99 of 55 ms in both, and a finality p99 of 261 and 288 ms (ranges 239 to 272, and 258 to 289).
 Each search that finds a conflict sends one hold, and at most one fence.
 
 **Limits.** The trade can still settle if its funding closes before the hold arrives: up to 400 ms and a round trip after the row, or about 2 s between two searches with many pending trades.

@@ -290,9 +290,13 @@ impl Outbox {
             network_delay.or(is_blocked.then_some(Delay::Window))
         };
         let quota_delay = Delay::Network(SubmitDelay::Refused(Refusal::PendingQuota));
-        let delay = delay.filter(|it| *it != Delay::Window || state.fence.is_none());
-        let delay =
-            delay.or((state.fence.is_some() || !state.lanes.is_empty()).then_some(quota_delay));
+        let has_fence = state.fence.is_some();
+        // A hold for a delayed conflict fences without a refusal.
+        let has_quota_fence =
+            has_fence && (!state.lanes.is_empty() || state.open.values().any(|it| it.is_refused));
+        let delay = (delay.filter(|it| *it != Delay::Window || !has_quota_fence))
+            .or((has_quota_fence || !state.lanes.is_empty()).then_some(quota_delay))
+            .or(has_fence.then_some(Delay::Window));
         let trade_count = state.count_trades();
         OutboxStatus { trade_count, delay: delay.filter(|_| trade_count > 0) }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_member::{MemberNode, NewTrade};
+use kairn_member::{Delay, MemberNode, NewTrade};
 use kairn_protocol::*;
 use tokio::time::sleep;
 
@@ -124,6 +124,18 @@ async fn delayed_row_with_an_invalid_quantity_or_amount_holds_nothing() {
         delay.buyer.submit_trades(vec![row]).await.unwrap();
         assert!(!delay.close_funding().await, "{quantity} for {amount} held the trade");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_for_a_delayed_row_reports_no_quota() {
+    let delay = DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+    delay.buyer.submit_trades(vec![create_conflicting_row()]).await.unwrap();
+    for _ in 0..OBSERVATION_TIME.as_millis() {
+        let reason = delay.buyer.get_outbox_status().delay;
+        assert!(matches!(reason, None | Some(Delay::Window)), "{reason:?}");
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(delay.close_funding().await, "the disputed trade settled");
 }
 
 /// Returns whether a trade rolls although the buyer matches it while its funding is open.
