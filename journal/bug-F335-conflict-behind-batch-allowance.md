@@ -37,11 +37,13 @@ The row stays `queued` until its turn, and then gets `ConflictingTermsHeld`.
 Skipping the search while the client reports the network as unavailable: that report ends only with an outcome, so it lasts through the delay.
 
 **Cost.** Nothing for each trade. While groups are answered within 200 ms, the node only reads its open commands five times a second. Otherwise, as under overload, it searches for 2% of one core's time.
-A search of 100,000 pending trades of counterparties against 1,000,000 queued rows took 32 ms (dev profile, loaded machine). The share grows once a search takes 40 ms, up to a fifth at 500 ms. No overload benchmark was run.
+A search of 100,000 pending trades of counterparties against 1,000,000 queued rows took 32 ms (dev profile, loaded machine). The share grows once a search takes 40 ms, up to a fifth at 500 ms.
 At the peak on 1-core replicas, three alternating runs before and after this and other small fixes gave medians of 326 and 332 s of host processor time, an ack p99 of 55 ms in both, and a finality p99 of 261 and 288 ms (ranges 239 to 272, and 258 to 289).
-Each search that finds a conflict sends one hold, and at most one fence.
+Each search that finds a conflict sends one hold, and at most one fence. Under overload, in one or two runs each, 3% of conflicting rows cost their member about 30% of its throughput,
+and 0.5 to 5% raised its p90 latency from 1.5 to 2.7 s to 3.5 to 4.1 s. The fences also caused F350 and F353.
 
-**Limits.** The trade can still settle if its funding closes before the hold arrives: up to 400 ms and a round trip after the row, or about 2 s between two searches with many pending trades.
+**Limits.** The trade can still settle if its funding closes before the hold arrives: up to 400 ms and a round trip after the row, or seconds between two searches with many pending trades.
+A dealer on one core with millions of pending trades waited up to 7 s. With its books saturated, it held nothing within 40 s in one trial, whose cause was not found; see K5.
 A delayed row with an invalid amount held the trade too, which is [F346](bug-F346-invalid-delayed-row-holds-trade.md).
 
 **Tests.** `delayed_conflicting_row_holds_its_trade_until_a_release` and `delayed_conflicting_row_holds_its_trade_after_a_restart` fail without the fix.

@@ -22,6 +22,7 @@ use tokio::{
 use super::{
     CommandRequest, NewTrade, OutboxState, RowId,
     ahead::{RowScope, send_ahead},
+    command::Attempt,
     pause::defer_refused_groups,
     queue::unpack_trades,
 };
@@ -157,6 +158,7 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) -
             }
             // A row that is signed already would be superseded by the hold, and not report it.
             if state.has_signed_row(&rows) {
+                state.conflict_fence_count += 1;
                 state.start_fence();
             }
             // Under a later sequence, the hold could undo a release that follows the row's answer.
@@ -170,7 +172,20 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) -
     is_applied
 }
 
+/// The groups that a fence invalidates stay in the leader's queue while it delays them, and a full queue
+/// drops valid ones.
+const MAX_UNANSWERED_FENCES: usize = 16;
+
 impl OutboxState {
+    /// Returns whether no further group is signed until one has an answer or a refusal. A conflicting row
+    /// then stays unsigned, and needs no fence.
+    pub(super) fn is_limited_by_fences(&self) -> bool {
+        self.conflict_fence_count >= MAX_UNANSWERED_FENCES
+            && self.open.values().any(|open| {
+                open.needs_room() && !open.is_refused && open.attempt() == Attempt::Sending
+            })
+    }
+
     /// Returns whether an open group has one of `rows`, which have the conflict flag.
     fn has_signed_row(&self, rows: &FxHashSet<RowId>) -> bool {
         let flagged = self.open.values().filter(|open| open.holds_conflicts);

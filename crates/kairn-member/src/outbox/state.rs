@@ -61,6 +61,8 @@ pub(crate) struct OutboxState {
     pub(super) queue: TradeQueue,
     pub(super) lanes: BTreeMap<MemberId, Lane>,
     pub(super) fence: Option<PendingFence>,
+    /// The fences for conflicting rows since a group last had an answer.
+    pub(super) conflict_fence_count: usize,
     /// The rows of `queue`, `lanes` and `open` that are not inherited.
     pub(super) unanswered: UnansweredRows,
     /// The unsettled batches for which a manual authorisation of this process has applied.
@@ -105,6 +107,7 @@ impl OutboxState {
             queue: TradeQueue::default(),
             lanes: BTreeMap::new(),
             fence: None,
+            conflict_fence_count: 0,
             unanswered: UnansweredRows::default(),
             manual_batches: BTreeSet::new(),
             windows: RateWindows::default(),
@@ -187,6 +190,7 @@ impl OutboxState {
         has_room_for_group(&self.open, &self.sequences, is_partial)
             && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count())
             && self.can_sign_groups()
+            && !self.is_limited_by_fences()
     }
 
     pub(super) fn can_sign_groups(&self) -> bool {
@@ -420,6 +424,7 @@ impl OutboxState {
         open.set_attempt(Attempt::Suspended, &mut self.effects);
         if open.trade_count > 0 {
             self.windows.record_answer(open.trade_count, Instant::now());
+            self.conflict_fence_count = 0;
             self.answer_rows(&mut open, result.as_ref().ok());
         }
         if let Route::Lane(counterparty) = open.route {

@@ -138,6 +138,41 @@ async fn hold_for_a_delayed_row_reports_no_quota() {
     assert!(delay.close_funding().await, "the disputed trade settled");
 }
 
+#[tokio::test(start_paused = true)]
+async fn many_delayed_conflicts_keep_the_order_of_other_rows() {
+    const CONFLICT_COUNT: u64 = 400;
+    let parameters = Parameters {
+        max_batch_trades: MAX_BATCH_TRADES as u32,
+        batch_interval_ms: 1_800_000,
+        ..create_parameters()
+    };
+    let mut fixture = Fixture::start(1, parameters.clone()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let first_close_ms = fixture.cluster.config.genesis.time_ms + parameters.batch_interval_ms;
+    let operator = fixture.connect("operator");
+    operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    submit_trades(&seller, 0..CONFLICT_COUNT + BURST_COUNT).await;
+
+    let first = buyer.submit_trades(create_trades(BUYER, 2000..2001)).await.unwrap();
+    for mut row in create_trades(BUYER, 0..CONFLICT_COUNT) {
+        row.terms.amount += 1;
+        buyer.submit_trades(vec![row]).await.unwrap();
+        sleep(Duration::from_millis(700)).await;
+    }
+    assert_eq!(buyer.get_outbox_status().trade_count as u64, CONFLICT_COUNT + 1);
+
+    let parameters = Parameters { max_batch_trades: 1_000_000, ..parameters };
+    operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    let second = buyer.submit_trades(create_trades(BUYER, 2001..2002)).await.unwrap();
+    let acks = await_bounded(async { [first.wait_for_acks().await, second.wait_for_acks().await] });
+    let acks = acks.await.map(|acks| acks.unwrap()[0]);
+    assert!(
+        matches!(acks, [TradeAck::Accepted(it), TradeAck::Accepted(next)] if it < next),
+        "{acks:?}"
+    );
+}
+
 /// Returns whether a trade rolls although the buyer matches it while its funding is open.
 async fn check_matched_trade_rolls(burst_count: u64) -> bool {
     let delay =
