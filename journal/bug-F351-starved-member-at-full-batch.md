@@ -16,4 +16,4 @@ A conflicting row makes it worse: `split_main_groups` moves its member's rows to
 
 **Why it is open.** No fix was attempted. It would change how every refused lane retries, and the leader's queue, for a setting far below the default.
 
-**Test.** `tests/known_issues/test_starved_member_at_full_batch.py`, a race.
+**Test.** `tests/known_issues/test_starved_member_at_full_batch.py`, a race that showed the bug in 3 of 17 runs.

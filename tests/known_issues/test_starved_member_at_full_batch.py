@@ -13,8 +13,9 @@ from running_network import KAIRN, Network, choose_first_port
 import kairn
 
 HEAVY_MEMBERS = ("KAACDEFF", "KAADDEFF", "KAAEDEFF", "KAAFDEFF")
-BATCH_COUNT = 12
+BATCH_COUNT = 8
 LIGHT_ROW_COUNT = 300
+MAX_PROBE_COUNT = 20
 
 
 @pytest.fixture
@@ -57,7 +58,11 @@ def test_light_member_gets_its_share_of_full_batches(network):
         try:
             for bic in HEAVY_MEMBERS * 2:
                 executor.submit(submit_heavy_load, network, bic, indexes, is_stopped)
-            network.wait_for_batches(2)
+            network.wait_for_batches(1)
+            # The conflicting row should arrive while a batch is full.
+            for index in range(MAX_PROBE_COUNT):
+                if network.queue_trade(network.create_trade(f"P{index}")) == "queued":
+                    break
             network.queue_trade(replace(disputed, amount=7), *rows)
             network.wait_for_batches(BATCH_COUNT)
             with network.connect_buyer() as buyer:
