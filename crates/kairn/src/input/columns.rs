@@ -106,11 +106,12 @@ fn classify_without_suffix(name: &str) -> Option<ColumnKind> {
     let name = name.trim_end_matches([' ', '?', ':']).strip_suffix([')', ']'])?;
     let (stem, suffix) = name.rsplit_once(['(', '['])?;
     let (kind, suffix) = (classify_name(stem), suffix.trim());
+    let is_date_format = normalize_name(suffix).chars().all(|it| matches!(it, 'y' | 'm' | 'd'));
     let is_format = match kind {
         BlockingFlag | RequiredFlag | MatchedFlag | Direction | Type | Status | Mode => {
-            suffix.contains('/') || suffix.contains(" or ")
+            !is_date_format && (suffix.contains('/') || suffix.contains(" or "))
         }
-        EffectiveDate => normalize_name(suffix).chars().all(|it| matches!(it, 'y' | 'm' | 'd')),
+        EffectiveDate => is_date_format,
         Price => is_common_currency(suffix) || matches!(suffix, "€" | "£" | "$"),
         _ => false,
     };

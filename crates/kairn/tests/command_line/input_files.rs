@@ -50,6 +50,7 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Value Date (YYYYMMDD)", "21400102", "20200102"),
         ("Date (Value)", "2140-01-02", "2020-01-02"),
         ("Type (Buy/Sell)", "Sell", "Buy"),
+        ("Approved (DD/MM/YYYY)", "02/01/2140", "02/01/2020"),
         ("Net Amount", "1260", "1250"),
         ("Qty", "11", "10"),
         ("counterparty", "OTHRDEFF", "SELLFRPPXXX"),
