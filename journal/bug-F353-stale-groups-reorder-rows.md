@@ -13,7 +13,7 @@ In another run with a gateway and 226 conflicts, the member's groups were refuse
 At `MAX_LANE_ITEMS` (512), `FairQueue::push` drops the valid groups. When the lane drains, new groups pass before the intake sends the dropped ones again.
 The stale groups also use the member's share. Under overload with 3% conflicts, it got 47,600 rows accepted against 68,200 before the fix (one run each).
 
-**Fix.** After 16 fences for conflicts without an answer to any group, the node keeps one unrefused group in flight. Later conflicting rows then stay unsigned, and their holds need no fence. An answer ends that limit.
+**Fix.** After 16 fences for conflicts without an answer to any group, the node keeps one unrefused group in flight. Later conflicting rows then stay unsigned, and their holds need no fence. An answer ends that limit, and so does a refusal (F355).
 Under overload, answers keep arriving, so the fences still cost the member part of its share.
 
 **Cost.** The member's first groups after such a delay follow one round trip later.

@@ -194,3 +194,26 @@ impl OutboxState {
         trades.any(|trade| rows.contains(&RowId::new(&trade, true)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::outbox::{
+        command::Route,
+        queue::Chunk,
+        variants::tests::{COUNTERPARTY, create_outbox},
+    };
+
+    #[test]
+    fn refusal_of_one_group_ends_the_limit_on_the_others() {
+        let (mut state, _) = create_outbox(Route::Lane(COUNTERPARTY));
+        let (&sequence, open) = state.open.first_key_value().unwrap();
+        let mut trades = unpack_trades(&open.decode_group().unwrap());
+        trades[0].trade_date.0 += 1;
+        state.send_group(Chunk::new(&trades, true), Route::Main, false);
+        state.conflict_fence_count = MAX_UNANSWERED_FENCES;
+        assert!(!state.has_room(false));
+        state.handle_refusal(sequence);
+        assert!(state.has_room(false));
+    }
+}

@@ -62,6 +62,7 @@ impl OutboxState {
         let open = self.open.get_mut(&sequence).filter(is_sent).filter(|_| self.role.has_rules_4());
         let Some(open) = open else { return };
         open.is_refused = true;
+        self.conflict_fence_count = 0;
         if open.trade_count == 1 && matches!(open.route, Route::Lane(_)) {
             return;
         }

@@ -61,7 +61,7 @@ pub(crate) struct OutboxState {
     pub(super) queue: TradeQueue,
     pub(super) lanes: BTreeMap<MemberId, Lane>,
     pub(super) fence: Option<PendingFence>,
-    /// The fences for conflicting rows since a group last had an answer.
+    /// The fences for conflicting rows since a group last had an answer or a refusal.
     pub(super) conflict_fence_count: usize,
     /// The rows of `queue`, `lanes` and `open` that are not inherited.
     pub(super) unanswered: UnansweredRows,

@@ -73,7 +73,7 @@ impl OutboxState {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use kairn_protocol::*;
     use tokio::time::Instant;
 
@@ -85,10 +85,10 @@ mod tests {
     };
     use crate::{NodeRole, request_order::RequestOrder, role::RoleState};
 
-    const COUNTERPARTY: MemberId = MemberId(1);
+    pub const COUNTERPARTY: MemberId = MemberId(1);
 
     /// Returns an outbox that has a row in an open group of `route`, and a variant of it in a lane.
-    fn create_outbox(route: Route) -> (OutboxState, TradeSubject) {
+    pub fn create_outbox(route: Route) -> (OutboxState, TradeSubject) {
         let signer = Signer {
             network_id: NetworkId([0; 32]),
             member: MemberId(0),
