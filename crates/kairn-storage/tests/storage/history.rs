@@ -458,3 +458,16 @@ async fn scrub_finds_every_flipped_bit_and_a_restart_does_not_count_the_chunk() 
         assert_eq!(count_damaged_chunks(environment), usize::from(is_chunk(path)));
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue F356")]
+fn retained_chunk_that_fails_its_verification_is_renamed() {
+    let environment = create_environment(0).1;
+    drop(create_history(&environment, 3));
+    let mut history = open_history(&environment, 2).unwrap();
+    history.reset(BatchId(3), 3 * ENTRIES_PER_BATCH).unwrap();
+    history.get_handle().verify_candidates(Tier::Local, |_| Verdict::Invalid).unwrap();
+    assert_eq!(list_missing_chunks(&history.get_handle()), [BatchId(3)]);
+    let names = environment.file_system.list_directory(Path::new("/history")).unwrap();
+    assert!(names.iter().any(|it| it.ends_with(".rejected")), "known issue F356: {names:?}");
+}
