@@ -459,9 +459,9 @@ async fn scrub_finds_every_flipped_bit_and_a_restart_does_not_count_the_chunk() 
     });
 }
 
-#[test]
+#[tokio::test]
 #[should_panic(expected = "known issue F356")]
-fn retained_chunk_that_fails_its_verification_is_renamed() {
+async fn retained_chunk_that_fails_its_verification_is_renamed() {
     let environment = create_environment(0).1;
     drop(create_history(&environment, 3));
     let mut history = open_history(&environment, 2).unwrap();
