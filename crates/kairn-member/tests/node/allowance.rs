@@ -173,6 +173,35 @@ async fn many_delayed_conflicts_keep_the_order_of_other_rows() {
     );
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue F358")]
+async fn lane_after_a_full_batch_reports_no_pending_quota() {
+    let batch_interval_ms = 1_800_000;
+    let limit_batch = |max_batch_trades| Parameters {
+        max_batch_trades,
+        batch_interval_ms,
+        ..create_parameters()
+    };
+    let mut fixture = Fixture::start(1, limit_batch(1000)).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let first_close_ms = fixture.cluster.config.genesis.time_ms + batch_interval_ms;
+    let operator = fixture.connect("operator");
+    operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    submit_trades(&seller, 0..BURST_COUNT).await;
+
+    operator.execute(&Command::SetParameters(limit_batch(100))).await.unwrap();
+    buyer.submit_trades(create_trades(BUYER, 2000..2001)).await.unwrap();
+    for mut row in create_trades(BUYER, 0..2) {
+        sleep(OBSERVATION_TIME).await;
+        row.terms.amount += 1;
+        buyer.submit_trades(vec![row]).await.unwrap();
+        sleep(OBSERVATION_TIME).await;
+        operator.execute(&Command::SetParameters(limit_batch(1000))).await.unwrap();
+    }
+    let reason = buyer.get_outbox_status().delay.unwrap().to_string();
+    assert!(!reason.contains("max_pending_trades"), "known issue F358: {reason}");
+}
+
 /// Returns whether a trade rolls although the buyer matches it while its funding is open.
 async fn check_matched_trade_rolls(burst_count: u64) -> bool {
     let delay =
