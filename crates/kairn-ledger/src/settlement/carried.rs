@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{QueueKind, RolledTrade, WaitingTrades};
+use kairn_netting::legacy::{QueueKind, RolledTrade, WaitingTrades};
 use kairn_protocol::{AssetId, CarriedTrades, MemberId, Trade, TradeNumber, TradeNumberSet};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub(super) struct LastResolution {
     /// By member, like `is_authorised`.
     caps: Vec<Option<Arc<BatchCaps>>>,
     is_authorised: Vec<bool>,
-    /// See [`kairn_netting::CarriedResolution::is_complete`].
+    /// See [`kairn_netting::legacy::CarriedResolution::is_complete`].
     pub is_incomplete: bool,
 }
 

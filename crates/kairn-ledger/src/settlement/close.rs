@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{Resolution, RolledTrade};
+use kairn_netting::legacy::{Resolution, RolledTrade};
 use kairn_protocol::{
     AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
     RULES_4, RULES_5, StreamId, TradeNumber, compute_backlog_digest,

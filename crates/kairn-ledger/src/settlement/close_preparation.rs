@@ -3,7 +3,10 @@
 //! If the batch is likely to settle whole, that is its transfers and every statement. Otherwise it
 //! is the indexes of exclusion and readmission.
 
-use kairn_netting::{Parallelism, Resolution, resolve_funded_batch};
+use kairn_netting::{
+    Parallelism,
+    legacy::{Resolution, resolve_funded_batch},
+};
 use kairn_protocol::{Digest, MemberId};
 
 use super::{

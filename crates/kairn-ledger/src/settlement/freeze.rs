@@ -5,7 +5,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use kairn_netting::{FrozenBatch, Parallelism, WaitingTrades};
+use kairn_netting::{
+    Parallelism,
+    legacy::{FrozenBatch, WaitingTrades},
+};
 use kairn_protocol::{
     AssetId, BatchId, Digest, EncodedPositions, Event, EventBuffer, FundingCall, MemberId,
     StreamId, TradeNumber, TradeNumberSet, compute_batch_salt, compute_positions_digest,

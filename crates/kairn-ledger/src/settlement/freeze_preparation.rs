@@ -1,6 +1,6 @@
 //! Nets the collecting batch ahead of its `Freeze`, which then adds only the newest trades.
 
-use kairn_netting::{Netter, Parallelism};
+use kairn_netting::{Parallelism, legacy::Netter};
 use kairn_protocol::{Trade, TradeNumberSet};
 
 use super::{Settlement, backlog::Backlog, retry_slice::RetryPolicy, trade_list::TradeList};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use kairn_netting::Cover;
+use kairn_netting::legacy::Cover;
 use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection, RollReason};
 use serde::{Deserialize, Serialize};
 

@@ -27,7 +27,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_netting::{Parallelism, WaitingTrades};
+use kairn_netting::{Parallelism, legacy::WaitingTrades};
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
     BlockHasher, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog, MemberId,
@@ -132,8 +132,8 @@ pub struct Settlement {
     /// The queued trades of `backlog`, netted.
     waiting: Arc<WaitingTrades>,
     last_resolution: LastResolution,
-    /// See [`kairn_netting::BacklogRules::Rules5`].
-    last_absences: Vec<kairn_netting::Absence>,
+    /// See [`kairn_netting::legacy::BacklogRules::Rules5`].
+    last_absences: Vec<kairn_netting::legacy::Absence>,
     /// What `backlog` will hold once `closed_batch` has settled.
     backlog_totals: BacklogTotals,
     instructions: Instructions,

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use kairn_netting::{
-    BacklogRules, CarriedResolution, Funding, MemberStatus, Parallelism, QueueKind, Readmission,
-    Resolution, WaitingTrades, resolve_batch, resolve_carrying_batch,
+    Parallelism,
+    legacy::{
+        BacklogRules, CarriedResolution, Funding, MemberStatus, QueueKind, Readmission, Resolution,
+        WaitingTrades, resolve_batch, resolve_carrying_batch,
+    },
 };
 use kairn_protocol::{RULES_4, RULES_5, TradeNumber};
 
@@ -64,8 +67,10 @@ impl Settlement {
         };
         let end_step = |ended_step| {
             on_step(match ended_step {
-                kairn_netting::Step::Legs => Some(Step::Exclusion),
-                kairn_netting::Step::Exclusion if is_readmission_enabled => Some(Step::Readmission),
+                kairn_netting::legacy::Step::Legs => Some(Step::Exclusion),
+                kairn_netting::legacy::Step::Exclusion if is_readmission_enabled => {
+                    Some(Step::Readmission)
+                }
                 _ => None,
             });
         };

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_netting::{CoverChanges, WaitingTrades};
+use kairn_netting::legacy::{CoverChanges, WaitingTrades};
 use kairn_protocol::{AssetId, BatchId, Digest, MemberId, Principal, Trade};
 
 use super::{

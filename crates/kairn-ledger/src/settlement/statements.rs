@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use kairn_netting::{Parallelism, RollCause};
+use kairn_netting::{Parallelism, legacy::RollCause};
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Side, Statement,
     StatementExtension, StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,

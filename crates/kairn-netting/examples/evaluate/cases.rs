@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use kairn_netting::{
-    Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, compute_positions,
+    Parallelism,
+    legacy::{Cover, FrozenBatch, Funding, MemberStatus, Readmission, compute_positions},
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, Trade, limits::MAX_AMOUNT};
 use kairn_testkit::{DEALER, Workload, WorkloadKind, WorkloadSpec};

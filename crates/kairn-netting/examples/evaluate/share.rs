@@ -9,8 +9,11 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use kairn_netting::{
-    BacklogRules, Cover, Parallelism, Readmission, RolledTrade, WaitingTrades, resolve_batch,
-    resolve_carrying_batch,
+    Parallelism,
+    legacy::{
+        BacklogRules, Cover, Readmission, RolledTrade, WaitingTrades, resolve_batch,
+        resolve_carrying_batch,
+    },
 };
 use kairn_protocol::{AssetId, Trade};
 

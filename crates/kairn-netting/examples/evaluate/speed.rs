@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use kairn_netting::{Parallelism, Readmission, compute_positions, resolve_batch};
+use kairn_netting::{
+    Parallelism,
+    legacy::{Readmission, compute_positions, resolve_batch},
+};
 
 use crate::cases::{Case, Market, Problem};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{QueueKind, WaitingTrades};
+use kairn_netting::legacy::{QueueKind, WaitingTrades};
 use kairn_protocol::{MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
