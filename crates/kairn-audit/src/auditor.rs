@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use kairn_protocol::{
     AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, HistoryEpochId, LogIndex,
-    MemberId, RULES_5, StreamId, TradeId,
+    MemberId, Rules, StreamId, TradeId,
 };
 use serde::Serialize;
 
@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// The ledger may implement newer rules than the auditor does.
-const NEWEST_AUDITED_RULES: u32 = RULES_5;
+const NEWEST_AUDITED_RULES: Rules = Rules::new(5);
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -199,9 +199,9 @@ impl Auditor {
         pages: &[(StreamId, impl AsRef<[u8]>)],
     ) -> Result<BatchSummary, AuditError> {
         let (batch_id, network_id) = (self.get_next_batch(), self.chain.network_id);
-        let version = self.schedule.get_rules_version(batch_id);
-        if version > NEWEST_AUDITED_RULES {
-            return Err(AuditError::UnknownRules { batch_id, version });
+        let rules = self.schedule.get_rules(batch_id);
+        if !NEWEST_AUDITED_RULES.includes(rules) {
+            return Err(AuditError::UnknownRules { batch_id, version: rules.version() });
         }
         let pages = pages.iter().map(|(stream, frames)| (*stream, frames.as_ref()));
         let (inputs, streams) = match split_chunk(pages, &self.workers) {
@@ -242,8 +242,8 @@ impl Auditor {
     }
 
     /// Returns the rules that commands follow: those of the last frozen batch, or of the genesis.
-    pub(crate) fn get_active_rules(&self) -> u32 {
-        self.schedule.get_rules_version(BatchId(self.pending.collecting_batch.0 - 1))
+    pub(crate) fn get_active_rules(&self) -> Rules {
+        self.schedule.get_rules(BatchId(self.pending.collecting_batch.0 - 1))
     }
 
     fn replay_chunk<'a>(
@@ -311,15 +311,15 @@ impl Auditor {
         require(signer.stream_id() == stream, ViolationKind::UnexpectedEvent(stream))?;
         let key = self.directory.get_key(signer);
         let key = key.ok_or(ViolationKind::InvalidSignature { signer, sequence })?;
-        let rules_version = self.get_active_rules();
+        let rules = self.get_active_rules();
         deferred.push_command(DeferredCommand {
             log_index: self.log_position.0,
             key,
-            rules_version,
+            rules,
             decoded,
             has_future_date: false,
         });
         self.summary.command_count += 1;
-        self.sequences.consume_sequence(decoded, rules_version)
+        self.sequences.consume_sequence(decoded, rules)
     }
 }

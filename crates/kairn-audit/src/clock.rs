@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{Genesis, Parameters, RULES_4, RULES_5, TradeDate};
+use kairn_protocol::{Capability, Genesis, Parameters, Rules, TradeDate};
 
 /// From rules 5, a date keeps its ids for batch intervals of this sum after it could have lost them.
 const DROP_DELAY_MS: u64 = 21_600_000;
@@ -30,7 +30,7 @@ impl Clock {
             time_ms: genesis.time_ms,
             reported_date: TradeDate(0),
             retention_floor,
-            index_floor: if genesis.rules_version >= RULES_4 {
+            index_floor: if genesis.rules().has(Capability::ReversibleClock) {
                 TradeDate(0)
             } else {
                 retention_floor
@@ -41,13 +41,8 @@ impl Clock {
         }
     }
 
-    /// Applies a `Freeze` at `time_ms`, of a batch with `rules_version`.
-    pub(crate) fn apply_freeze(
-        &mut self,
-        time_ms: u64,
-        parameters: &Parameters,
-        rules_version: u32,
-    ) {
+    /// Applies a `Freeze` at `time_ms`, of a batch with `rules`.
+    pub(crate) fn apply_freeze(&mut self, time_ms: u64, parameters: &Parameters, rules: Rules) {
         if std::mem::take(&mut self.is_rewind_due) {
             self.time_ms = self.time_ms.min(time_ms);
             self.retention_floor = self.index_floor;
@@ -57,14 +52,15 @@ impl Clock {
         self.time_ms = time_ms.clamp(self.time_ms, latest_ms);
         self.retention_floor =
             self.retention_floor.max(compute_window_start(self.time_ms, parameters));
-        if rules_version < RULES_4 {
+        if !rules.has(Capability::ReversibleClock) {
             self.index_floor = self.retention_floor;
         }
-        let kept_count =
-            usize::from(parameters.retention_days) + 1 + usize::from(rules_version >= RULES_5);
+        let kept_count = usize::from(parameters.retention_days)
+            + 1
+            + usize::from(rules.has(Capability::DelayedIdExpiry));
         let mut excess_dates = self.traded_dates.iter().rev().skip(kept_count).copied();
         let mut dropped = excess_dates.find(|date| *date < self.retention_floor);
-        if rules_version >= RULES_5 {
+        if rules.has(Capability::DelayedIdExpiry) {
             self.delayed_drop = dropped.map(|date| {
                 let (earlier_date, delay_ms) = self.delayed_drop.unwrap_or((date, 0));
                 (date.min(earlier_date), delay_ms + parameters.batch_interval_ms)

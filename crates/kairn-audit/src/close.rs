@@ -4,8 +4,9 @@
 //! in one chunk, so the check reads ahead.
 
 use kairn_protocol::{
-    AgreementBacklog, AssetId, BatchId, BatchReport, Digest, Event, MemberId, RULES_4, RollReason,
-    Trade, TradeNumber, compute_backlog_digest, compute_batch_salt, compute_positions_digest,
+    AgreementBacklog, AssetId, BatchId, BatchReport, Capability, Digest, Event, MemberId,
+    RollReason, Trade, TradeNumber, compute_backlog_digest, compute_batch_salt,
+    compute_positions_digest,
 };
 
 use crate::{
@@ -102,11 +103,8 @@ impl Auditor {
         }
 
         let certificate = &report.certificate;
-        let rules_version = self.schedule.get_rules_version(batch_id);
-        require(
-            certificate.result.rules_version == rules_version,
-            ViolationKind::WrongReport("rules_version"),
-        )?;
+        let rules = self.schedule.get_rules(batch_id);
+        require(certificate.result.rules() == rules, ViolationKind::WrongReport("rules_version"))?;
         let cancelled = self.take_cancelled_trades();
         let outcomes = self.workers.try_map_items(iter_member_ids(member_count), |member| {
             let (call, account) =
@@ -124,14 +122,15 @@ impl Auditor {
         let batch_salt = compute_batch_salt(outcomes.iter().map(|outcome| outcome.salt));
         let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
-        let context = (rules_version >= RULES_4)
+        let context = rules
+            .has(Capability::CertifiedContext)
             .then(|| self.directory.compute_context(self.summary.history_epoch));
         find_mismatch(&[
             ("positions_digest", certificate.result.positions_digest == positions_digest),
             ("context", certificate.result.context == context),
             (
                 "next_signers",
-                certificate.result.next_signers == self.directory.list_next_signers(rules_version),
+                certificate.result.next_signers == self.directory.list_next_signers(rules),
             ),
         ])
         .map_err(ViolationKind::WrongReport)?;
@@ -141,7 +140,7 @@ impl Auditor {
             self.mark_absent_members(&batch);
         }
         check_transfers_match(&outcomes, &self.workers)?;
-        if rules_version >= RULES_4 {
+        if rules.has(Capability::CarriedBacklog) {
             self.check_covered_trades_settled(&batch, &roll_reasons, &outcomes, report)?;
         }
         for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
@@ -313,14 +312,18 @@ impl Auditor {
         for ((member, outcome), account) in
             iter_member_ids(outcomes.len()).zip(outcomes).zip(&self.accounts)
         {
-            let expected = (certificate.result.rules_version >= RULES_4).then_some(account.backlog);
+            let expected = certificate
+                .result
+                .rules()
+                .has(Capability::CarriedBacklog)
+                .then_some(account.backlog);
             require(
                 outcome.backlog == expected.unwrap_or_default(),
                 ViolationKind::WrongStatement { member, field: "backlog" },
             )?;
         }
         let lists_changes =
-            self.schedule.get_rules_version(BatchId(batch.batch_id.0 - 1)) >= RULES_4;
+            self.schedule.get_rules(BatchId(batch.batch_id.0 - 1)).has(Capability::CarriedBacklog);
         let mut backlog: Vec<_> = (self.backlog.iter())
             .filter(
                 |(_, total)| if lists_changes { total.is_changed } else { total.trade_count > 0 },

@@ -4,8 +4,8 @@
 //! an unexplained event or a wrong statement.
 
 use kairn_protocol::{
-    AssetAmount, AuditorId, Command, Event, Instruction, IssuerId, MemberAdmission, MemberId,
-    Outcome, Principal, RULES_4, Receipt, SignedCommand, StreamId, extend_movements_digest,
+    AssetAmount, AuditorId, Capability, Command, Event, Instruction, IssuerId, MemberAdmission,
+    MemberId, Outcome, Principal, Receipt, SignedCommand, StreamId, extend_movements_digest,
 };
 
 use crate::{
@@ -25,9 +25,9 @@ impl Auditor {
         deferred: &mut DeferredChecks<'a>,
     ) -> Check {
         let signed @ &SignedCommand { signer, sequence, .. } = &decoded.recorded.command;
-        let has_rules_4 = self.get_active_rules() >= RULES_4;
+        let rules = self.get_active_rules();
         let well_formed = self.validate_payload(decoded);
-        let key_rejection = (has_rules_4 && well_formed.is_ok())
+        let key_rejection = (rules.has(Capability::RequestKeys) && well_formed.is_ok())
             .then(|| self.request_keys.consume_key(decoded, self.log_position.0))
             .flatten();
         check_key_rejection(decoded, key_rejection.as_ref())?;
@@ -39,7 +39,7 @@ impl Auditor {
         };
         let command = well_formed?;
         self.validate_command(decoded, command)?;
-        if has_rules_4 {
+        if rules.has(Capability::CommandOrder) {
             self.command_order.record_command(signed, command);
         }
         let expected = match (signer, command) {
@@ -105,7 +105,7 @@ impl Auditor {
         let sequence = decoded.recorded.command.sequence;
         let (origin, remembered_sequence) =
             ((member, sequence), self.get_remembered_sequence(sequence));
-        let has_rules_4 = self.get_active_rules() >= RULES_4;
+        let rules = self.get_active_rules();
         let account = &mut self.accounts[member.to_index()];
         match command {
             Command::SetAgreements(agreements) => {
@@ -128,13 +128,16 @@ impl Auditor {
                     self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
                 let call = &mut batch.expect("the command is valid").calls[member.to_index()];
                 call.authorisation = Some(answer.clone());
-                call.is_automatic = !has_rules_4 || decoded.request_key.is_none();
+                call.is_automatic =
+                    !rules.has(Capability::FundingSwitch) || decoded.request_key.is_none();
                 call.answer_sequence = remembered_sequence;
                 account.is_absent = false;
             }
             Command::ReportReady => account.is_absent = false,
             Command::FinishRecovery => account.is_recovering = false,
-            Command::ReportFundingEnabled { is_enabled } if has_rules_4 => {
+            Command::ReportFundingEnabled { is_enabled }
+                if rules.has(Capability::FundingSwitch) =>
+            {
                 account.is_funding_enabled = *is_enabled;
                 account.is_recovering &= !is_enabled;
                 for call in self.pending.iter_calls_mut(member) {
@@ -146,7 +149,7 @@ impl Auditor {
                 account.movements_digest =
                     extend_movements_digest(account.movements_digest, false, &[*withdrawal]);
                 *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
-                if has_rules_4 {
+                if rules.has(Capability::RedemptionEvents) {
                     let event = Event::Redeemed { member, withdrawal: *withdrawal };
                     streams.expect_event(StreamId::NETWORK, "Redeemed", &event)?;
                 }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    BatchId, Event, LogIndex, NetworkId, PublicKey, RULES_4, TradeAck, TradeDate, TradeId,
-    TradeNumber, encode_into, verify_signatures,
+    BatchId, Capability, Event, LogIndex, NetworkId, PublicKey, Rules, TradeAck, TradeDate,
+    TradeId, TradeNumber, encode_into, verify_signatures,
 };
 
 use crate::{
@@ -29,7 +29,7 @@ pub(crate) struct DeferredCommand<'a> {
     pub(crate) log_index: LogIndex,
     /// The key that the signer held at that point.
     pub(crate) key: PublicKey,
-    pub(crate) rules_version: u32,
+    pub(crate) rules: Rules,
     pub(crate) decoded: &'a DecodedCommand,
     /// Whether a row's `DateOutsideWindow` claims that it repeats no trade.
     pub(crate) has_future_date: bool,
@@ -136,8 +136,7 @@ impl DeferredJob<'_> {
         let mut wrong_event = None;
         let mut acceptable_conflicts = self.acceptable_conflicts.iter();
         for (count, command) in (1..).zip(&self.commands) {
-            let DeferredCommand { log_index, rules_version, decoded, has_future_date, .. } =
-                *command;
+            let DeferredCommand { log_index, rules, decoded, has_future_date, .. } = *command;
             let Some((submitter, group, acks)) = decoded.get_applied_group() else { continue };
             let trade_date = group.trade_date;
             if result.claims.last().is_none_or(|(date, _)| *date != trade_date) {
@@ -163,7 +162,7 @@ impl DeferredJob<'_> {
                     _ => matches!(ack, TradeAck::Accepted(_)),
                 };
                 let scope = match is_acceptable {
-                    _ if rules_version < RULES_4 => IdScope::Network,
+                    _ if !rules.has(Capability::PartyScopedIds) => IdScope::Network,
                     true => IdScope::BothParties,
                     false => IdScope::Submitter,
                 };

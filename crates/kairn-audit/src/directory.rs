@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    AssetId, BatchContext, FIRST_RULES_VERSION, Genesis, HistoryEpochId, IssuerId, MemberId,
-    Parameters, Principal, PublicKey, ReplicaKey, compute_directory_digest,
+    AssetId, BatchContext, Capability, Genesis, HistoryEpochId, IssuerId, MemberId, Parameters,
+    Principal, PublicKey, ReplicaKey, Rules, compute_directory_digest,
 };
 
 use crate::freeze::iter_member_ids;
@@ -94,13 +94,13 @@ impl Directory {
     }
 
     /// Returns every replica, or since rules 2 the only one that has reported.
-    pub(crate) fn list_next_signers(&self, rules_version: u32) -> Vec<ReplicaKey> {
+    pub(crate) fn list_next_signers(&self, rules: Rules) -> Vec<ReplicaKey> {
         let replicas: Vec<_> = self.iter_replicas().collect();
         let mut reported = replicas.clone();
         reported.retain(|replica| {
-            self.has_reported(Principal::Replica(replica.id), FIRST_RULES_VERSION)
+            self.has_reported(Principal::Replica(replica.id), Rules::FIRST.version())
         });
-        if rules_version >= 2 && reported.len() == 1 { reported } else { replicas }
+        if rules.has(Capability::SoleSigner) && reported.len() == 1 { reported } else { replicas }
     }
 
     fn has_reported(&self, principal: Principal, version: u32) -> bool {

@@ -1,6 +1,6 @@
 //! History epochs and pauses.
 
-use kairn_protocol::{Event, HistoryEpoch, RULES_4, RULES_5, TradeDate};
+use kairn_protocol::{Capability, Event, HistoryEpoch, TradeDate};
 
 use crate::{
     Auditor, ViolationKind,
@@ -26,11 +26,11 @@ impl Auditor {
         self.summary.restore_count += 1;
         self.schedule.is_paused = true;
         self.expect_broadcast("EpochBegan", &Event::EpochBegan(epoch), streams)?;
-        if self.get_active_rules() < RULES_5 {
+        if !self.get_active_rules().has(Capability::PermissionReset) {
             return Ok(());
         }
         (self.schedule.is_recovering, self.schedule.are_withdrawals_blocked) = (true, true);
-        self.intake.end_trust();
+        self.intake.require_matching();
         for member in iter_member_ids(self.accounts.len()) {
             let account = &mut self.accounts[member.to_index()];
             (account.is_funding_enabled, account.is_recovering) = (false, true);
@@ -41,7 +41,10 @@ impl Auditor {
 
     pub(crate) fn replay_date_report(&mut self, date: TradeDate) -> Check {
         self.clock.reported_date = date;
-        require(self.get_active_rules() >= RULES_5, ViolationKind::EarlyDateReport)
+        require(
+            self.get_active_rules().has(Capability::DateReports),
+            ViolationKind::EarlyDateReport,
+        )
     }
 
     pub(crate) fn replay_pause(&mut self, is_paused: bool, streams: &mut Streams) -> Check {
@@ -58,7 +61,7 @@ impl Auditor {
         event: &Event,
         streams: &mut Streams,
     ) -> Check {
-        if self.get_active_rules() < RULES_4 {
+        if !self.get_active_rules().has(Capability::NetworkNotices) {
             return Ok(());
         }
         iter_member_ids(self.accounts.len())

@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, Event, FundingCall, MemberId, RULES_4, Trade, TradeNumber, TradeNumberSet, decode,
+    BatchId, Capability, Event, FundingCall, MemberId, Trade, TradeNumber, TradeNumberSet, decode,
     limits::MAX_BATCHES_IN_FLIGHT,
 };
 
@@ -35,13 +35,13 @@ impl Auditor {
         let close_time_ms =
             close_time_ms.ok_or(ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
         require(!self.schedule.is_paused, ViolationKind::Paused { step: "Freeze", batch_id })?;
-        let (previous_version, version) =
-            (self.get_active_rules(), self.schedule.get_rules_version(batch_id));
-        self.clock.apply_freeze(time_ms, &self.directory.parameters, version);
+        let (previous_rules, rules) = (self.get_active_rules(), self.schedule.get_rules(batch_id));
+        self.clock.apply_freeze(time_ms, &self.directory.parameters, rules);
         self.intake.marked_ids.forget_dates_before(self.clock.index_floor);
         self.pending.start_next_batch();
-        if previous_version != version {
-            self.expect_broadcast("RulesActivated", &Event::RulesActivated { version }, streams)?;
+        if previous_rules != rules {
+            let event = Event::RulesActivated { version: rules.version() };
+            self.expect_broadcast("RulesActivated", &event, streams)?;
         }
 
         let events = iter_member_ids(self.accounts.len())
@@ -51,11 +51,13 @@ impl Auditor {
             Event::FundingCalled(call) => Ok(call),
             _ => Err(ViolationKind::MissingEvent { stream: member.into(), event: "FundingCalled" }),
         })?;
-        let may_carry = version >= RULES_4 && !self.is_backlog_carried();
-        let mut trades = match version {
-            ..RULES_4 => self.take_retried_trades(batch_id, &calls)?,
-            _ if may_carry => self.take_carried_trades(),
-            _ => Vec::new(),
+        let may_carry = rules.has(Capability::CarriedBacklog) && !self.is_backlog_carried();
+        let mut trades = if may_carry {
+            self.take_carried_trades()
+        } else if rules.has(Capability::CarriedBacklog) {
+            Vec::new()
+        } else {
+            self.take_retried_trades(batch_id, &calls)?
         };
         let retried_count = trades.len();
         if trades.is_empty() {
@@ -84,7 +86,8 @@ impl Auditor {
             })?;
         for (call, account) in batch.calls.iter_mut().zip(&mut self.accounts) {
             let hasher = std::mem::take(&mut account.trade_hasher);
-            call.trades_digest = (previous_version >= RULES_4).then(|| hasher.compute_digest());
+            call.trades_digest =
+                previous_rules.has(Capability::CertifiedTrades).then(|| hasher.compute_digest());
         }
         self.trace.record_batch(self.log_position.0, &batch, |_| TradeStep::Frozen { batch_id });
         self.pending.frozen.push_back(batch);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    Event, Instruction, InstructionResult, MemberId, RULES_4, Receipt, Trade, TradeNumber,
+    Capability, Event, Instruction, InstructionResult, MemberId, Receipt, Trade, TradeNumber,
 };
 
 use crate::{
@@ -46,7 +46,7 @@ impl Auditor {
 
     /// Returns `sequence`, or 0 if the active rules do not remember the order of commands.
     pub(crate) fn get_remembered_sequence(&self, sequence: u64) -> u64 {
-        if self.get_active_rules() >= RULES_4 { sequence } else { 0 }
+        if self.get_active_rules().has(Capability::CommandOrder) { sequence } else { 0 }
     }
 
     pub(crate) fn replay_instruction(

@@ -1,8 +1,8 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_5, Trade, TradeAck,
-    TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementLimit, AgreementMode, AssetId, Capability, Event, Instruction, MemberId, Trade,
+    TradeAck, TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
@@ -42,7 +42,7 @@ struct GroupEffects {
 
 impl Intake {
     /// Turns every trusted agreement into a matched one.
-    pub(crate) fn end_trust(&mut self) {
+    pub(crate) fn require_matching(&mut self) {
         self.agreements.iter_mut().flatten().for_each(|it| it.limit = it.limit.to_matched());
     }
 
@@ -79,8 +79,8 @@ impl Auditor {
         };
         let (trade_date, origin) =
             (group.trade_date, (submitter, decoded.recorded.command.sequence));
-        let may_repeat =
-            self.get_active_rules() >= RULES_5 && self.clock.is_traded_future_date(trade_date);
+        let may_repeat = self.get_active_rules().has(Capability::DelayedIdExpiry)
+            && self.clock.is_traded_future_date(trade_date);
         if may_repeat {
             deferred.mark_future_date();
         }

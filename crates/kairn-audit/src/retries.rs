@@ -3,7 +3,7 @@
 //! The ledger chooses the slice of a backlog that exceeds `max_retry_trades`. A smaller backlog must
 //! rejoin whole, and from rules 3 the trades of absent members must not displace the others.
 
-use kairn_protocol::{BatchId, FundingCall};
+use kairn_protocol::{BatchId, Capability, FundingCall};
 
 use crate::{
     Auditor, ViolationKind,
@@ -12,9 +12,7 @@ use crate::{
     violation::{Check, require},
 };
 
-/// The first rules that limit the retries of absent members.
-const ABSENCE_RULES_VERSION: u32 = 3;
-/// That limit is `max_retry_trades` divided by this, rounded up.
+/// The limit on the retries of absent members is `max_retry_trades` divided by this, rounded up.
 const ABSENT_SLICE_DIVISOR: usize = 10;
 
 impl Auditor {
@@ -36,7 +34,8 @@ impl Auditor {
         let max_count = self.directory.parameters.max_retry_trades as usize;
         require(retried.len() <= max_count, ViolationKind::ExcessRetries(retried.len()))?;
         let is_backlog_sliced = !self.check_none_omitted(max_count - retried.len(), |_| true)?;
-        if is_backlog_sliced && self.schedule.get_rules_version(batch_id) >= ABSENCE_RULES_VERSION {
+        if is_backlog_sliced && self.schedule.get_rules(batch_id).has(Capability::AbsentRetryLimit)
+        {
             self.check_absent_slice(&retried, max_count)?;
         }
         Ok(retried)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{BatchId, Genesis, Parameters, RULES_4, RULES_5, TradeDate};
+use kairn_protocol::{BatchId, Capability, Genesis, Parameters, Rules, TradeDate};
 
 /// From rules 4, a `Freeze` that is early by at most this, or by at most an interval, is on time.
 const MIN_EARLY_TOLERANCE_MS: u64 = 60_000;
@@ -49,11 +49,15 @@ impl Schedule {
         let close_ms = self.next_close_ms?;
         let (lateness_ms, interval_ms) =
             (i128::from(time_ms) - i128::from(close_ms), i128::from(parameters.batch_interval_ms));
-        let has_rules_4 = self.get_rules_version(batch_id) >= RULES_4;
-        if std::mem::take(&mut self.is_close_from_operator) && has_rules_4 && lateness_ms < 0 {
+        let rules = self.get_rules(batch_id);
+        let guards_early_freeze = rules.has(Capability::EarlyFreezeGuard);
+        if std::mem::take(&mut self.is_close_from_operator)
+            && guards_early_freeze
+            && lateness_ms < 0
+        {
             return None;
         }
-        let tolerance_ms = match has_rules_4 {
+        let tolerance_ms = match guards_early_freeze {
             true => parameters.batch_interval_ms.max(MIN_EARLY_TOLERANCE_MS),
             false => parameters.max_clock_step_ms,
         };
@@ -62,12 +66,12 @@ impl Schedule {
             if is_on_time { 0 } else { lateness_ms.checked_div_euclid(interval_ms)? };
         let next_close_ms = i128::from(close_ms) + (skipped_count + 1) * interval_ms;
         self.next_close_ms = Some(next_close_ms.try_into().unwrap_or(u64::MAX));
-        if self.get_rules_version(batch_id) >= RULES_5
+        if rules.has(Capability::LateBatchDating)
             && TradeDate::from_time_ms(time_ms) > TradeDate::from_time_ms(close_ms)
         {
             return Some(time_ms);
         }
-        Some(if has_rules_4 && !is_on_time { close_ms.min(time_ms) } else { close_ms })
+        Some(if guards_early_freeze && !is_on_time { close_ms.min(time_ms) } else { close_ms })
     }
 
     /// Replaces any activation at or after `first_batch`.
@@ -76,7 +80,9 @@ impl Schedule {
         self.rules_versions.insert(first_batch, version);
     }
 
-    pub(crate) fn get_rules_version(&self, batch_id: BatchId) -> u32 {
-        *self.rules_versions.range(..=batch_id).next_back().expect("the genesis has rules").1
+    pub(crate) fn get_rules(&self, batch_id: BatchId) -> Rules {
+        Rules::new(
+            *self.rules_versions.range(..=batch_id).next_back().expect("the genesis has rules").1,
+        )
     }
 }

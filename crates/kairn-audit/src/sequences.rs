@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    Command, Principal, RULES_4, SignedCommand,
+    Capability, Command, Principal, Rules, SignedCommand,
     limits::{MAX_SEQUENCE_GAP, SEQUENCE_WINDOW},
 };
 
@@ -33,15 +33,12 @@ impl Sequences {
         used.floor = used.floor.max(sequence);
     }
 
-    pub(crate) fn consume_sequence(
-        &mut self,
-        decoded: &DecodedCommand,
-        rules_version: u32,
-    ) -> Check {
+    pub(crate) fn consume_sequence(&mut self, decoded: &DecodedCommand, rules: Rules) -> Check {
         let SignedCommand { signer, sequence, .. } = decoded.recorded.command;
         let used = self.0.entry(signer).or_default();
         let highest = used.highest.last().copied().unwrap_or(0);
-        let has_epochs = rules_version >= RULES_4 && matches!(signer, Principal::Member(_));
+        let has_epochs =
+            rules.has(Capability::NodeEpochs) && matches!(signer, Principal::Member(_));
         let active_epoch = highest / SEQUENCES_PER_NODE_EPOCH;
         let epoch = sequence / SEQUENCES_PER_NODE_EPOCH;
         let wrong_epoch = ViolationKind::WrongNodeEpoch { signer, sequence, active_epoch };

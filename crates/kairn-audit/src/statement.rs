@@ -1,8 +1,8 @@
 //! Checks one member's certified statement against its trades, account and authorisations.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BacklogSummary, Certificate, Digest, Event, MemberId, Position, RULES_4,
-    RollReason, Statement, StatementTransfer, decode,
+    AssetAmount, AssetId, BacklogSummary, Capability, Certificate, Digest, Event, MemberId,
+    Position, RollReason, Statement, StatementTransfer, decode,
 };
 
 use crate::{
@@ -113,7 +113,7 @@ impl StatementContext<'_> {
             let balance = u128::from(self.account.get_holding(asset).balance);
             shortfall > balance.saturating_sub(self.sum_caps(asset))
         };
-        if self.certificate.result.rules_version < RULES_4
+        if !self.certificate.result.rules().has(Capability::AuthorisationRollReasons)
             || shortfalls.is_empty()
             || relevant.any(exceeds_balance)
         {

@@ -5,9 +5,8 @@
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    Agreement, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command,
-    FIRST_RULES_VERSION, MemberAdmission, MemberId, Principal, PublicKey, RULES_4, RULES_5,
-    TradeGroup,
+    Agreement, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId, Capability,
+    Command, MemberAdmission, MemberId, Principal, PublicKey, Rules, TradeGroup,
     limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
 };
 
@@ -36,29 +35,35 @@ impl Auditor {
             decoded.command.as_ref().filter(|_| signed.payload.len() <= MAX_COMMAND_BYTES);
         let command = command.ok_or(to_violation("its payload is malformed"))?;
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
-        let required_rules = match command {
-            Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
-            Command::AllowWithdrawals
-            | Command::FinishRecovery
-            | Command::InstructId { .. }
+        let capability = match command {
+            Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
+                Some(Capability::PermissionReset)
+            }
+            Command::AllowWithdrawals | Command::FinishRecovery => {
+                Some(Capability::PermissionReset)
+            }
+            Command::InstructId { .. }
             | Command::SetIdHolds { .. }
-            | Command::SetCounterpartyHold { .. } => RULES_5,
-            Command::SubmitTrades(_) if decoded.adds_no_trade => RULES_5,
-            _ if decoded.history_epoch.is_some() => RULES_4,
-            Command::Fence | Command::RevokeAuditor { .. } => 2,
-            Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,
-            Command::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
-            Command::SetPaused { .. } if self.summary.restore_count == 0 => RULES_4,
-            Command::ClaimEpoch { .. }
-            | Command::RequireMatch { .. }
-            | Command::DepositOnce(_)
-            | Command::Instruct { .. }
-            | Command::SetGateway(_)
-            | Command::RemoveGateway { .. }
-            | Command::RewindClock => RULES_4,
-            _ => FIRST_RULES_VERSION,
+            | Command::SetCounterpartyHold { .. } => Some(Capability::IdInstructions),
+            Command::SubmitTrades(_) if decoded.adds_no_trade => Some(Capability::IdInstructions),
+            _ if decoded.history_epoch.is_some() => Some(Capability::EpochBoundCommands),
+            Command::Fence => Some(Capability::SequenceFence),
+            Command::RevokeAuditor { .. } => Some(Capability::AuditorRevocation),
+            Command::SubmitTrades(_) if decoded.holds_conflicts => Some(Capability::Matching),
+            Command::SetAgreements(agreements) if agreements.iter().any(is_matched) => {
+                Some(Capability::Matching)
+            }
+            Command::RequireMatch { .. } => Some(Capability::Matching),
+            Command::SetPaused { .. } if self.summary.restore_count == 0 => Some(Capability::Pause),
+            Command::ClaimEpoch { .. } => Some(Capability::NodeEpochs),
+            Command::DepositOnce(_) => Some(Capability::RequestKeys),
+            Command::Instruct { .. } => Some(Capability::BulkInstructions),
+            Command::SetGateway(_) | Command::RemoveGateway { .. } => Some(Capability::Gateways),
+            Command::RewindClock => Some(Capability::ReversibleClock),
+            _ => None,
         };
-        require(self.get_active_rules() >= required_rules, to_violation("it needs later rules"))?;
+        let is_supported = capability.is_none_or(|it| self.get_active_rules().has(it));
+        require(is_supported, to_violation("it needs later rules"))?;
         let is_current = decoded.history_epoch.is_none_or(|id| id == self.summary.history_epoch);
         require(is_current, to_violation("it is for another history epoch"))?;
         let is_blocked =
@@ -206,10 +211,12 @@ impl Auditor {
 
     fn validate_report(&self, signer: Principal, version: u32) -> Validity {
         let is_permitted = matches!(signer, Principal::Replica(_))
-            || self.get_active_rules() >= RULES_4
-            || self.directory.have_replicas_reported(RULES_4);
+            || self.get_active_rules().has(Capability::MemberRulesReports)
+            || self
+                .directory
+                .have_replicas_reported(Capability::MemberRulesReports.first_rules().version());
         require_rule(is_permitted, "a replica has not reported rules 4")?;
-        require_rule(version >= FIRST_RULES_VERSION, "the version is 0")
+        require_rule(Rules::new(version).includes(Rules::FIRST), "the version is 0")
     }
 
     fn validate_activation(&self, version: u32, first_batch: BatchId) -> Validity {
@@ -217,13 +224,15 @@ impl Auditor {
             first_batch >= self.pending.collecting_batch,
             "first_batch is already frozen",
         )?;
-        let previous_version = self.schedule.get_rules_version(BatchId(first_batch.0 - 1));
+        let previous_version = self.schedule.get_rules(BatchId(first_batch.0 - 1)).version();
         require_rule(version >= previous_version, "the version is older than the one before it")?;
         require_rule(
             self.directory.have_replicas_reported(version),
             "a replica has not reported the version",
         )?;
-        let needs_members = version >= RULES_4 && version > self.get_active_rules();
+        let rules = Rules::new(version);
+        let needs_members =
+            rules.has(Capability::MemberRulesReports) && !self.get_active_rules().includes(rules);
         require_rule(
             !needs_members || self.directory.have_members_reported(version),
             "a member has not reported the version",
@@ -231,11 +240,11 @@ impl Auditor {
     }
 
     fn validate_admissions(&self, admissions: &[MemberAdmission]) -> Validity {
-        let has_room = self.accounts.len() + admissions.len() <= MAX_MEMBERS;
-        require_rule(has_room, "the network has the most members")?;
-        let has_rules_4 = self.get_active_rules() >= RULES_4;
+        let has_capacity = self.accounts.len() + admissions.len() <= MAX_MEMBERS;
+        require_rule(has_capacity, "the network has the most members")?;
+        let has_normalized_bics = self.get_active_rules().has(Capability::NormalizedBics);
         let normalise_bic =
-            |bic: &String| if has_rules_4 { format!("{bic:X<11}") } else { bic.clone() };
+            |bic: &String| if has_normalized_bics { format!("{bic:X<11}") } else { bic.clone() };
         let known_bics: HashSet<_> = self.directory.bics.iter().map(normalise_bic).collect();
         let bics = admissions.iter().map(|admission| normalise_bic(&admission.bic));
         let are_new = are_all_new(bics, |bic| known_bics.contains(bic));

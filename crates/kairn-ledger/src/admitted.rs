@@ -1,9 +1,9 @@
 //! What `Admission` passes to `Settlement`, and what both answer to signers.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Certificate, CertificateChain,
-    Deposit, Digest, HistoryEpoch, Instruction, MemberId, Outcome, Principal, PublicKey, RULES_4,
-    ReplicaKey, SignedCommand, TradeAcks, TradeDate, TradeKey, TradeNumber,
+    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Capability, Certificate,
+    CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, MemberId, Outcome, Principal,
+    PublicKey, ReplicaKey, Rules, SignedCommand, TradeAcks, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::prepare::PreparedGroup;
@@ -65,7 +65,7 @@ pub(crate) enum AdmittedBody {
     Freeze(AdmittedFreeze),
     CloseFunding(AdmittedClose),
     Settle(Box<AdmittedSettle>),
-    BeginEpoch { epoch: HistoryEpoch, rules_version: u32 },
+    BeginEpoch { epoch: HistoryEpoch, rules: Rules },
     ReportDate(TradeDate),
 }
 
@@ -91,14 +91,11 @@ pub(crate) struct RetryRules {
 }
 
 impl RetryRules {
-    /// The first rules that limit the retries of absent members.
-    const ABSENCE_RULES_VERSION: u32 = 3;
-
     pub fn new(directory: &crate::Directory, batch_id: BatchId) -> Option<Self> {
-        (directory.get_rules_version(batch_id) < RULES_4).then(|| Self {
+        let rules = directory.get_rules(batch_id);
+        (!rules.has(Capability::CarriedBacklog)).then(|| Self {
             max_count: directory.parameters().max_retry_trades as usize,
-            limits_absent_members: directory.get_rules_version(batch_id)
-                >= Self::ABSENCE_RULES_VERSION,
+            limits_absent_members: rules.has(Capability::AbsentRetryLimit),
         })
     }
 }
@@ -109,9 +106,9 @@ pub(crate) struct AdmittedClose {
     pub is_readmission_enabled: bool,
     /// See [`kairn_protocol::SettleEntry::backlog`].
     pub lists_backlog_changes: bool,
-    pub rules_version: u32,
+    pub rules: Rules,
     /// The rules of the batch before.
-    pub previous_rules_version: u32,
+    pub previous_rules: Rules,
     pub next_signers: Vec<ReplicaKey>,
     pub context: Option<BatchContext>,
 }
@@ -129,14 +126,14 @@ pub(crate) struct AdmittedCommand {
     pub index_in_entry: u32,
     pub signed: SignedCommand,
     pub digest: Digest,
-    pub rules_version: u32,
+    pub rules: Rules,
     pub action: Action,
 }
 
 impl AdmittedCommand {
     /// Returns the sequence, if the rules order commands by it.
     pub fn get_ordered_sequence(&self) -> Option<u64> {
-        (self.rules_version >= RULES_4).then_some(self.signed.sequence)
+        self.rules.has(Capability::CommandOrder).then_some(self.signed.sequence)
     }
 
     pub fn build_reply(&self, outcome: Outcome) -> Reply {

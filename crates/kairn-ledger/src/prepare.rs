@@ -4,9 +4,9 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
-    BatchId, Command, Digest, Entry, FIRST_RULES_VERSION, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    PayloadParts, PublicKey, RULES_4, RULES_5, Rejection, SettleEntry, Signature, SignedCommand,
-    TradeDate, TradeGroup, TradeId, TradeKey, TradeTerms,
+    BatchId, Capability, Command, Digest, Entry, HistoryEpochId, LogIndex, PERMANENT_DATE,
+    PayloadParts, PublicKey, Rejection, Rules, SettleEntry, Signature, SignedCommand, TradeDate,
+    TradeGroup, TradeId, TradeKey, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
     verify_signatures,
 };
@@ -60,7 +60,7 @@ pub(crate) struct PreparedCommand {
     pub digest: Digest,
     pub payload: Result<Payload, Rejection>,
     /// The first rules whose replicas can decode the payload.
-    pub required_rules: u32,
+    pub required_rules: Rules,
     signature_status: SignatureStatus,
     /// The key under which the log entry holds this replica's tag of the command.
     endorsed_key: Option<PublicKey>,
@@ -88,9 +88,13 @@ impl PreparedCommand {
     }
 
     /// Verifies the signature again only if it was not checked against `expected_key`.
-    pub fn is_signed_by(&self, expected_key: PublicKey, rules_version: u32) -> bool {
+    pub fn is_signed_by(&self, expected_key: PublicKey, rules: Rules) -> bool {
         match self.signature_status {
-            _ if rules_version < RULES_5 && self.endorsed_key == Some(expected_key) => true,
+            _ if !rules.has(Capability::MandatorySignatures)
+                && self.endorsed_key == Some(expected_key) =>
+            {
+                true
+            }
             SignatureStatus::Trusted => true,
             SignatureStatus::Checked { key, is_valid } if key == expected_key => is_valid,
             _ => expected_key.verify(&self.digest, &self.signed.signature),
@@ -258,27 +262,15 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
 fn decode_payload(
     signed: &SignedCommand,
     table: &mut LookupTable,
-) -> (u32, Result<Payload, String>) {
+) -> (Rules, Result<Payload, String>) {
     if signed.payload.len() > MAX_COMMAND_BYTES {
-        return (
-            FIRST_RULES_VERSION,
-            Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes")),
-        );
+        return (Rules::FIRST, Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes")));
     }
     let Ok(parts) = signed.decode_parts() else {
-        return (FIRST_RULES_VERSION, Err(UNDECODABLE_PAYLOAD.to_owned()));
+        return (Rules::FIRST, Err(UNDECODABLE_PAYLOAD.to_owned()));
     };
-    let request_key = parts.get_effective_key();
+    let (request_key, required_rules) = (parts.get_effective_key(), parts.get_required_rules());
     let PayloadParts { command, holds_conflicts, adds_no_trade, history_epoch, .. } = parts;
-    let required_rules = if adds_no_trade
-        || (history_epoch.is_some() && matches!(command, Command::SetPaused { .. }))
-    {
-        RULES_5
-    } else if holds_conflicts || history_epoch.is_some() {
-        command.get_required_rules().max(RULES_4)
-    } else {
-        command.get_required_rules()
-    };
     let deposits = match &command {
         Command::SubmitTrades(group) => {
             let trade_date = group.trade_date;

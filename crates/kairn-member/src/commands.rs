@@ -39,7 +39,9 @@ impl Context {
         changes: Option<(RequestStart, Vec<Change>)>,
     ) -> Result<Receipt, MemberError> {
         self.role.check_active()?;
-        if command.get_required_rules() >= RULES_4 && !self.role.get_state().has_rules_4() {
+        if command.get_required_capability().is_some_and(|it| it.first_rules().version() >= RULES_4)
+            && !self.role.get_state().has_rules_4()
+        {
             return Err(MemberError::RulesTooOld(RULES_4));
         }
         let mut request = self.create_request(&command, key)?;

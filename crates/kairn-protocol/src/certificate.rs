@@ -3,8 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AgreementBacklog, BatchId, Digest, Genesis, HistoryEpochId, NetworkId, PublicKey, ReplicaId,
-    Signature, codec::read_field,
+    AgreementBacklog, BatchId, Capability, Digest, Genesis, HistoryEpochId, NetworkId, PublicKey,
+    ReplicaId, Rules, Signature, codec::read_field,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ impl<'de> de::Visitor<'de> for BinaryResultVisitor {
             next_signers: read_field(&mut fields)?,
             context: None,
         };
-        if result.rules_version >= crate::RULES_4 {
+        if result.rules().has(Capability::CertifiedContext) {
             result.context = read_field(&mut fields)?;
         }
         Ok(result)
@@ -107,6 +107,10 @@ impl<'de> de::Visitor<'de> for BinaryResultVisitor {
 }
 
 impl BatchResult {
+    pub fn rules(&self) -> Rules {
+        Rules::new(self.rules_version)
+    }
+
     /// Returns the settlement digest, which replicas sign.
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("kairn batch result", self)

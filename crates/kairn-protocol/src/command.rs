@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::signed::{PayloadParts, RequestKey, SignedCommand};
 use crate::{
-    AssetId, AuditorId, BatchId, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo, Instruction,
-    IssuerId, MemberId, NodeId, Parameters, PublicKey, RULES_4, RULES_5, ReplicaId, ReplicaInfo,
-    TradeDate, TradeGroup, TradeKey, TradeNumber,
+    AssetId, AuditorId, BatchId, Capability, Digest, GatewayId, GatewayInfo, Instruction, IssuerId,
+    MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo, TradeDate, TradeGroup,
+    TradeKey, TradeNumber,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -116,27 +116,28 @@ pub enum Command {
 }
 
 impl Command {
-    /// Returns the first rules whose replicas can decode the command.
-    pub fn get_required_rules(&self) -> u32 {
+    /// Returns the capability without which the rules treat the command as undecodable.
+    pub fn get_required_capability(&self) -> Option<Capability> {
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
-        match self {
-            Self::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
-            Self::ClaimEpoch { .. }
-            | Self::RequireMatch { .. }
-            | Self::Instruct { .. }
-            | Self::DepositOnce(_)
-            | Self::SetPaused { .. }
-            | Self::SetGateway(_)
-            | Self::RemoveGateway { .. }
-            | Self::RewindClock => RULES_4,
-            Self::AllowWithdrawals
-            | Self::FinishRecovery
-            | Self::InstructId { .. }
+        Some(match self {
+            Self::Fence => Capability::SequenceFence,
+            Self::RevokeAuditor { .. } => Capability::AuditorRevocation,
+            Self::SetAgreements(agreements) if agreements.iter().any(is_matched) => {
+                Capability::Matching
+            }
+            Self::RequireMatch { .. } => Capability::Matching,
+            Self::ClaimEpoch { .. } => Capability::NodeEpochs,
+            Self::Instruct { .. } => Capability::BulkInstructions,
+            Self::DepositOnce(_) => Capability::RequestKeys,
+            Self::SetPaused { .. } => Capability::Pause,
+            Self::SetGateway(_) | Self::RemoveGateway { .. } => Capability::Gateways,
+            Self::RewindClock => Capability::ReversibleClock,
+            Self::AllowWithdrawals | Self::FinishRecovery => Capability::PermissionReset,
+            Self::InstructId { .. }
             | Self::SetIdHolds { .. }
-            | Self::SetCounterpartyHold { .. } => RULES_5,
-            Self::Fence | Self::RevokeAuditor { .. } => 2,
-            _ => FIRST_RULES_VERSION,
-        }
+            | Self::SetCounterpartyHold { .. } => Capability::IdInstructions,
+            _ => return None,
+        })
     }
 }
 

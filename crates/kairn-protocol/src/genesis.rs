@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, FIRST_RULES_VERSION, NetworkId, PublicKey, ReplicaId, ReplicaKey};
+use crate::{Digest, NetworkId, PublicKey, ReplicaId, ReplicaKey, Rules};
 
 /// What every node knows before the first log entry. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,14 +24,18 @@ pub struct Genesis {
 }
 
 fn get_first_rules() -> u32 {
-    FIRST_RULES_VERSION
+    Rules::FIRST.version()
 }
 
 fn is_first_rules(version: &u32) -> bool {
-    *version == FIRST_RULES_VERSION
+    Rules::new(*version) == Rules::FIRST
 }
 
 impl Genesis {
+    pub fn rules(&self) -> Rules {
+        Rules::new(self.rules_version)
+    }
+
     pub fn compute_network_id(&self) -> NetworkId {
         NetworkId(Digest::hash_value("kairn genesis", self).0)
     }

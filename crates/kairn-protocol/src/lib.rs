@@ -25,6 +25,7 @@ mod outcome;
 mod prefetch;
 mod query;
 mod row_decoder;
+mod rules;
 mod statement;
 mod storage_status;
 mod trade;
@@ -50,6 +51,7 @@ pub use names::*;
 pub use outcome::*;
 pub use prefetch::prefetch_line;
 pub use query::*;
+pub use rules::{Capability, Rules};
 pub use statement::*;
 pub use storage_status::*;
 pub use trade::*;
@@ -59,7 +61,7 @@ pub use trade_number_set::TradeNumberSet;
 pub const WIRE_VERSION: u32 = 1;
 
 /// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
-pub const RULES_VERSION: u32 = 5;
+pub const RULES_VERSION: u32 = Rules::NEWEST.version();
 /// The first rules under which no endorsement replaces a signature.
 pub const RULES_5: u32 = 5;
 /// The first rules with request keys, node epochs, matching and a certified directory.

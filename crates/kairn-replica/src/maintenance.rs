@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, NetworkId, RULES_5};
+use kairn_protocol::{BatchId, Capability, NetworkId};
 use kairn_storage::{Format, StorageError, read_value, write_value};
 
 use crate::{
@@ -65,7 +65,8 @@ fn write_owner(
 
 /// Follows the activation of rules 5 and its cancellation. A replay may not have reached either yet.
 async fn update_owner_format(node: &Arc<Node>, stored: Format) -> Result<Format, ReplicaError> {
-    let has_rules_5 = node.get_directory().get_rules_version(BatchId(u64::MAX)) >= RULES_5;
+    let has_rules_5 =
+        node.get_directory().get_rules(BatchId(u64::MAX)).has(Capability::MandatorySignatures);
     let format = if has_rules_5 { RULES_5_OWNER_FORMAT } else { OWNER_FORMAT };
     if format.version == stored.version || !(has_rules_5 || *node.is_serving.borrow()) {
         return Ok(stored);

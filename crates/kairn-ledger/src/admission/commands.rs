@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit, Instruction,
-    InstructionResult, IssuerId, MemberId, Outcome, Principal, PublicKey, RULES_4, Receipt,
+    Agreement, AssetAmount, AssetId, BatchAuthorisation, Capability, Command, Deposit, Instruction,
+    InstructionResult, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt,
     ReferencedDeposit, Rejection, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
@@ -34,7 +34,7 @@ impl Admission {
         prepared: OtherCommand,
         index: &mut EntryIndex,
     ) -> Result<Action, Rejection> {
-        if self.get_active_rules() < RULES_4 {
+        if !self.get_active_rules().has(Capability::RequestKeys) {
             return self.execute_command(signer, sequence, prepared, index);
         }
         if let Some(request_key) = prepared.request_key
@@ -112,7 +112,9 @@ impl Admission {
                 return Ok(decide_done(Effect::None));
             }
             Command::ReportReady => return Ok(decide_done(Effect::ReportReady(member))),
-            Command::ReportFundingEnabled { is_enabled } if self.get_active_rules() >= RULES_4 => {
+            Command::ReportFundingEnabled { is_enabled }
+                if self.get_active_rules().has(Capability::FundingSwitch) =>
+            {
                 if is_enabled {
                     self.recovering_members.remove(&member);
                 }
@@ -187,11 +189,10 @@ impl Admission {
     }
 
     fn execute_operator_command(&mut self, command: Command) -> Result<Action, Rejection> {
-        let rules_version = self.get_active_rules();
+        let rules = self.get_active_rules();
         match command {
             Command::AdmitMembers(admissions) => {
-                let first_id =
-                    self.get_directory_mut().admit_members(&admissions, rules_version)?;
+                let first_id = self.get_directory_mut().admit_members(&admissions, rules)?;
                 self.exposures.resize_with(self.directory.member_count(), Arc::default);
                 let keys = admissions.iter().map(|admission| admission.key).collect();
                 // The operator repeats lost admissions in the pause, and such a member has lost its settings too.
@@ -227,8 +228,7 @@ impl Admission {
                 self.get_directory_mut().revoke_auditor(auditor)?
             }
             Command::SetParameters(parameters) => {
-                let rules_version = self.get_active_rules();
-                self.get_directory_mut().set_parameters(parameters, rules_version)?
+                self.get_directory_mut().set_parameters(parameters, rules)?
             }
             Command::SetSchedule { first_close_ms } => {
                 self.pipeline.max_collection_ms = None;
@@ -254,7 +254,7 @@ impl Admission {
                 if !is_paused {
                     self.recovery = Default::default();
                 }
-                if rules_version >= RULES_4 {
+                if rules.has(Capability::NetworkNotices) {
                     return Ok(decide_done(Effect::AnnouncePause { is_paused }));
                 }
             }

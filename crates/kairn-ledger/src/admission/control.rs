@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BatchId, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    Parameters, PipelineState, RULES_4, RULES_5, ReplicaId, ReplicaKey, SettleEntry, TradeDate,
-    compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
+    BatchId, Capability, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex,
+    PERMANENT_DATE, Parameters, PipelineState, ReplicaId, ReplicaKey, Rules, SettleEntry,
+    TradeDate, compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
 
@@ -130,14 +130,18 @@ impl Admission {
         {
             return None;
         }
-        let [previous_rules, rules_version] =
-            [state.last_frozen, batch_id].map(|it| self.directory.get_rules_version(it));
-        let (has_rules_4, interval_ms) = (rules_version >= RULES_4, parameters.batch_interval_ms);
+        let [previous_rules, rules] =
+            [state.last_frozen, batch_id].map(|it| self.directory.get_rules(it));
+        let (guards_early_freeze, interval_ms) =
+            (rules.has(Capability::EarlyFreezeGuard), parameters.batch_interval_ms);
         // The leader proposed this entry before it applied the `SetSchedule` that postponed the close.
-        if has_rules_4 && self.pipeline.max_collection_ms.is_none() && time_ms < close_time_ms {
+        if guards_early_freeze
+            && self.pipeline.max_collection_ms.is_none()
+            && time_ms < close_time_ms
+        {
             return None;
         }
-        let tolerance_ms = if has_rules_4 {
+        let tolerance_ms = if guards_early_freeze {
             interval_ms.max(EARLY_FREEZE_TOLERANCE_MS)
         } else {
             parameters.max_clock_step_ms
@@ -146,15 +150,17 @@ impl Admission {
         state.next_close_ms =
             Some(compute_next_close_ms(close_time_ms, time_ms, interval_ms, tolerance_ms));
         // The close dates the batch, and a date's statement must not grow after that date has ended.
-        let is_date_missed = rules_version >= RULES_5
+        let is_date_missed = rules.has(Capability::LateBatchDating)
             && TradeDate::from_time_ms(close_time_ms) < TradeDate::from_time_ms(time_ms);
-        if is_date_missed || (has_rules_4 && close_time_ms.saturating_sub(time_ms) > tolerance_ms) {
+        if is_date_missed
+            || (guards_early_freeze && close_time_ms.saturating_sub(time_ms) > tolerance_ms)
+        {
             close_time_ms = time_ms;
         }
         self.pipeline.max_collection_ms = Some(interval_ms);
         self.pipeline.collecting_trade_count = 0;
-        if has_rules_4 {
-            self.move_reversible_clock(time_ms, rules_version);
+        if rules.has(Capability::ReversibleClock) {
+            self.move_reversible_clock(time_ms, rules);
         } else {
             self.pipeline.advance_clock(time_ms, parameters);
         }
@@ -166,15 +172,15 @@ impl Admission {
             time_ms,
             close_time_ms,
             retry_rules: RetryRules::new(&self.directory, batch_id),
-            certifies_trades: previous_rules >= RULES_4,
-            activated_rules: (has_rules_4 && rules_version != previous_rules)
-                .then_some(rules_version),
+            certifies_trades: previous_rules.has(Capability::CertifiedTrades),
+            activated_rules: (rules.has(Capability::NetworkNotices) && rules != previous_rules)
+                .then_some(rules.version()),
         }))
     }
 
     /// Only trades on newer dates displace a date from the index. A clock that is ahead therefore
     /// leaves the ids of the correct dates in it, and those dates can be accepted again.
-    fn move_reversible_clock(&mut self, time_ms: u64, rules_version: u32) {
+    fn move_reversible_clock(&mut self, time_ms: u64, rules: Rules) {
         let (parameters, index_floor) = (self.directory.parameters(), self.index_floor());
         if std::mem::take(&mut self.clock.is_rewind_due) {
             self.pipeline.time_ms = self.pipeline.time_ms.min(time_ms);
@@ -185,12 +191,12 @@ impl Admission {
         let newest_first =
             self.index_checksums.range(..PERMANENT_DATE).rev().map(|(date, _)| *date);
         // The window also has today and tomorrow. Rules 4 count only one of them.
-        let extra_date_count = if rules_version >= RULES_5 { 2 } else { 1 };
+        let extra_date_count = if rules.has(Capability::DelayedIdExpiry) { 2 } else { 1 };
         let mut displaced =
             newest_first.skip(usize::from(parameters.retention_days) + extra_date_count);
         let last_dropped = displaced.find(|date| *date < self.pipeline.retention_floor);
         let mut next_floor = last_dropped.map(|date| TradeDate(date.0 + 1));
-        if rules_version >= RULES_5 {
+        if rules.has(Capability::DelayedIdExpiry) {
             next_floor = self.delay_index_expiry(next_floor, parameters.batch_interval_ms);
         }
         self.clock.index_floor = Some(next_floor.unwrap_or(index_floor));
@@ -225,18 +231,18 @@ impl Admission {
         let epoch = HistoryEpoch { id, first_index, last_settled };
         self.history.epochs.push(epoch);
         self.history.is_paused = true;
-        let rules_version = self.get_active_rules();
-        if rules_version >= RULES_5 {
+        let rules = self.get_active_rules();
+        if rules.has(Capability::PermissionReset) {
             self.recovery = RecoveryState { requires_match: true, blocks_withdrawals: true };
             self.recovering_members =
                 iter_member_ids().take(self.directory.member_count()).collect();
-            self.exposures.iter_mut().for_each(|it| Arc::make_mut(it).end_trust());
+            self.exposures.iter_mut().for_each(|it| Arc::make_mut(it).require_matching());
         }
-        Some(AdmittedBody::BeginEpoch { epoch, rules_version })
+        Some(AdmittedBody::BeginEpoch { epoch, rules })
     }
 
     pub(super) fn report_date(&mut self, date: TradeDate) -> Option<AdmittedBody> {
-        (self.get_active_rules() >= RULES_5).then(|| {
+        self.get_active_rules().has(Capability::DateReports).then(|| {
             self.reported_date = date;
             AdmittedBody::ReportDate(date)
         })
@@ -252,14 +258,15 @@ impl Admission {
         }
         state.last_closed = batch_id;
         self.pipeline.next_signers = self.directory.list_next_signers(batch_id);
-        let rules_version = self.directory.get_rules_version(batch_id);
+        let rules = self.directory.get_rules(batch_id);
         Some(AdmittedBody::CloseFunding(AdmittedClose {
             batch_id,
             is_readmission_enabled: self.directory.parameters().is_readmission_enabled,
             lists_backlog_changes: self.lists_backlog_changes(batch_id),
-            rules_version,
-            previous_rules_version: self.directory.get_rules_version(BatchId(batch_id.0 - 1)),
-            context: (rules_version >= RULES_4)
+            rules,
+            previous_rules: self.directory.get_collection_rules(batch_id),
+            context: rules
+                .has(Capability::CertifiedContext)
                 .then(|| self.directory.build_context(self.history_epoch().id)),
             next_signers: self.pipeline.next_signers.clone(),
         }))
@@ -267,7 +274,7 @@ impl Admission {
 
     /// See [`SettleEntry::backlog`].
     fn lists_backlog_changes(&self, batch_id: BatchId) -> bool {
-        self.directory.get_rules_version(BatchId(batch_id.0 - 1)) >= RULES_4
+        self.directory.get_collection_rules(batch_id).has(Capability::CarriedBacklog)
     }
 
     pub(super) fn settle_batch(&mut self, settle: SettleEntry) -> Option<AdmittedBody> {
@@ -283,7 +290,7 @@ impl Admission {
         self.pipeline.state.last_settled = batch_id;
         self.pipeline.chain = chain.clone();
         let lists_changes = self.lists_backlog_changes(batch_id);
-        let has_rules_4 = certificate.result.rules_version >= RULES_4;
+        let counts_pairs = certificate.result.rules().has(Capability::PairQuota);
         let mut remaining = backlog.as_slice();
         for (submitter, exposure) in self.exposures.iter_mut().enumerate() {
             let length = remaining.partition_point(|item| item.submitter.to_index() <= submitter);
@@ -291,7 +298,7 @@ impl Admission {
             if !lists_changes {
                 exposure.clear_backlog();
             }
-            exposure.settle_batch(batch_id, &remaining[..length], has_rules_4);
+            exposure.settle_batch(batch_id, &remaining[..length], counts_pairs);
             remaining = &remaining[length..];
         }
         Some(AdmittedBody::Settle(Box::new(AdmittedSettle { certificate, chain, is_snapshot_due })))

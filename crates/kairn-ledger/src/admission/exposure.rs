@@ -57,7 +57,7 @@ impl Exposure {
     }
 
     /// Turns every trusted agreement into a matched one.
-    pub fn end_trust(&mut self) {
+    pub fn require_matching(&mut self) {
         self.limits.iter_mut().for_each(|limit| *limit = limit.to_matched());
     }
 
@@ -104,11 +104,11 @@ impl Exposure {
         batch_id: BatchId,
         counterparty: MemberId,
         amount: u64,
-        has_rules_4: bool,
+        counts_pairs: bool,
     ) {
         let usage = self.get_batch_mut(batch_id);
         usage.add(counterparty, 1, amount);
-        if has_rules_4 {
+        if counts_pairs {
             *get_or_extend(&mut usage.pair_counts, counterparty) += 1;
         }
     }
@@ -122,7 +122,7 @@ impl Exposure {
         &mut self,
         batch_id: BatchId,
         backlog: &[AgreementBacklog],
-        has_rules_4: bool,
+        counts_pairs: bool,
     ) {
         self.get_batch_mut(batch_id).clear();
         for item in backlog {
@@ -130,7 +130,7 @@ impl Exposure {
             let usage = &mut self.backlog;
             *get_or_extend(&mut usage.values, item.counterparty) = value;
             usage.trade_count = usage.trade_count.saturating_add(item.trade_count);
-            if has_rules_4 {
+            if counts_pairs {
                 let pair_count = get_or_extend(&mut usage.pair_counts, item.counterparty);
                 usage.trade_count -= std::mem::replace(pair_count, item.trade_count);
             }

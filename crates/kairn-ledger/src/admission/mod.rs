@@ -19,9 +19,9 @@ use std::{
 };
 
 use kairn_protocol::{
-    Agreement, CertificateChain, Command, Genesis, HistoryEpoch, IndexChecksum, LogIndex, MemberId,
-    NetworkView, Outcome, PipelineState, Principal, RULES_4, Receipt, Rejection, TradeDate,
-    TradeKey, TradeRecord,
+    Agreement, Capability, CertificateChain, Command, Genesis, HistoryEpoch, IndexChecksum,
+    LogIndex, MemberId, NetworkView, Outcome, PipelineState, Principal, Receipt, Rejection, Rules,
+    TradeDate, TradeKey, TradeRecord,
 };
 
 use self::{
@@ -94,7 +94,10 @@ impl Admission {
             nodes: BTreeMap::new(),
             history: History::default(),
             clock: ClockState {
-                index_floor: (genesis.rules_version >= RULES_4).then_some(TradeDate(0)),
+                index_floor: genesis
+                    .rules()
+                    .has(Capability::ReversibleClock)
+                    .then_some(TradeDate(0)),
                 is_rewind_due: false,
             },
             index_expiry: None,
@@ -122,7 +125,7 @@ impl Admission {
         let mut index = EntryIndex::new(log_index, prepared.lookups, matches);
         let body = match prepared.body {
             PreparedBody::Commands(commands) => {
-                if self.get_active_rules() >= RULES_4
+                if self.get_active_rules().has(Capability::PartyScopedIds)
                     && (prepared.has_repeated_lookups || matches.iter().any(Option::is_some))
                 {
                     index.load_party_records(&commands, find_records)?;
@@ -163,10 +166,10 @@ impl Admission {
     ) -> Option<AdmittedCommand> {
         let (signer, sequence, digest) =
             (command.signed.signer, command.signed.sequence, command.digest);
-        let rules_version = self.get_active_rules();
-        if command.required_rules > rules_version {
+        let rules = self.get_active_rules();
+        if !rules.includes(command.required_rules) {
             // A restore pauses a network under any rules, and its replicas all know the command.
-            let is_pause = command.required_rules == RULES_4
+            let is_pause = command.required_rules == Capability::Pause.first_rules()
                 && matches!(command.get_command(), Some(Command::SetPaused { .. }));
             if !(is_pause && self.history_epochs().len() > 1) {
                 command.discard_payload();
@@ -182,32 +185,31 @@ impl Admission {
             });
         };
         let admit = |signed, action| {
-            Some(AdmittedCommand { index_in_entry, signed, digest, rules_version, action })
+            Some(AdmittedCommand { index_in_entry, signed, digest, rules, action })
         };
 
-        let unrecorded_outcome =
-            match self.signers.authenticate(&command, &self.directory, rules_version) {
-                Err(rejection) => Some(Outcome::Rejected(rejection)),
-                Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
-                Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
-                Ok(Some(
-                    stored @ (StoredResult::Trades(acks) | StoredResult::ConflictingTrades(acks)),
-                )) => {
-                    match (stored, self.restore_acks(acks, &command, index)) {
-                        // This rejection says nothing about the first outcome.
-                        (_, None) => Some(Outcome::Rejected(Rejection::SequenceOutsideWindow {
-                            next_sequence: self.get_next_sequence(signer),
-                        })),
-                        (StoredResult::Trades(_), Some(acks)) => {
-                            Some(Outcome::Applied(Receipt::Trades(acks)))
-                        }
-                        (_, Some(acks)) => {
-                            return admit(command.signed, Action::RepeatedConflicts(acks));
-                        }
+        let unrecorded_outcome = match self.signers.authenticate(&command, &self.directory, rules) {
+            Err(rejection) => Some(Outcome::Rejected(rejection)),
+            Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
+            Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
+            Ok(Some(
+                stored @ (StoredResult::Trades(acks) | StoredResult::ConflictingTrades(acks)),
+            )) => {
+                match (stored, self.restore_acks(acks, &command, index)) {
+                    // This rejection says nothing about the first outcome.
+                    (_, None) => Some(Outcome::Rejected(Rejection::SequenceOutsideWindow {
+                        next_sequence: self.get_next_sequence(signer),
+                    })),
+                    (StoredResult::Trades(_), Some(acks)) => {
+                        Some(Outcome::Applied(Receipt::Trades(acks)))
+                    }
+                    (_, Some(acks)) => {
+                        return admit(command.signed, Action::RepeatedConflicts(acks));
                     }
                 }
-                Ok(None) => self.decide_refusal(&command, index).map(Outcome::Refused),
-            };
+            }
+            Ok(None) => self.decide_refusal(&command, index).map(Outcome::Refused),
+        };
         if let Some(outcome) = unrecorded_outcome {
             reply(outcome);
             return None;
@@ -259,8 +261,8 @@ impl Admission {
 
     /// Returns the rules that commands follow: those of the last frozen batch. An activation can
     /// still change the rules of the collecting one.
-    pub fn get_active_rules(&self) -> u32 {
-        self.directory.get_rules_version(self.pipeline.state.last_frozen)
+    pub fn get_active_rules(&self) -> Rules {
+        self.directory.get_rules(self.pipeline.state.last_frozen)
     }
 
     pub fn is_paused(&self) -> bool {
@@ -278,7 +280,7 @@ impl Admission {
 
     pub fn to_network_view(&self) -> NetworkView {
         NetworkView {
-            rules_version: self.get_active_rules(),
+            rules_version: self.get_active_rules().version(),
             accepts_member_reports: self.accepts_member_reports(),
             is_paused: self.is_paused(),
             epochs: self.history.epochs.clone(),

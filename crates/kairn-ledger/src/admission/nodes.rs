@@ -1,7 +1,7 @@
 //! Each member's active node, and the rules that it implements.
 
 use kairn_protocol::{
-    FIRST_RULES_VERSION, MemberId, NodeEpoch, NodeId, NodeView, Principal, RULES_4, Rejection,
+    Capability, MemberId, NodeEpoch, NodeId, NodeView, Principal, Rejection, ReplicaKey, Rules,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,15 @@ impl Admission {
 
     /// A replica without rules 4 rejects a member's report, so all others must do the same.
     pub(super) fn accepts_member_reports(&self) -> bool {
-        let replicas = self.directory.list_replica_keys();
-        self.get_active_rules() >= RULES_4
-            || replicas.iter().all(|it| self.directory.get_reported_rules(it.id) >= Some(RULES_4))
+        let has_reports = |rules: Rules| rules.has(Capability::MemberRulesReports);
+        let get_rules =
+            |replica: &ReplicaKey| self.directory.get_reported_rules(replica.id).map(Rules::new);
+        has_reports(self.get_active_rules())
+            || self
+                .directory
+                .list_replica_keys()
+                .iter()
+                .all(|it| get_rules(it).is_some_and(has_reports))
     }
 
     pub(super) fn report_member_rules(
@@ -39,7 +45,7 @@ impl Admission {
         if !self.accepts_member_reports() {
             return Err(Rejection::NotPermitted);
         }
-        if version < FIRST_RULES_VERSION {
+        if !Rules::new(version).includes(Rules::FIRST) {
             return Err(Rejection::Invalid("rules versions start at 1".to_owned()));
         }
         self.nodes.entry(member).or_default().reported_rules = version;
@@ -54,7 +60,8 @@ impl Admission {
 
     /// Returns a member for which the activation of `version` must wait.
     pub(super) fn find_outdated_member(&self, version: u32) -> Option<MemberId> {
-        if version < RULES_4 || version <= self.get_active_rules() {
+        let rules = Rules::new(version);
+        if !rules.has(Capability::MemberRulesReports) || self.get_active_rules().includes(rules) {
             return None;
         }
         iter_member_ids().take(self.directory.member_count()).find(|member| {

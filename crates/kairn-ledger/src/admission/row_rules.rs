@@ -1,8 +1,8 @@
 //! The rules that decide one row of a trade group. They change nothing.
 
 use kairn_protocol::{
-    AgreementMode, AssetId, BatchId, FIRST_RULES_VERSION, MemberId, RULES_4, Trade, TradeDate,
-    TradeNumber, TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementMode, AssetId, BatchId, Capability, MemberId, Rules, Trade, TradeDate, TradeNumber,
+    TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use super::{entry_index::EntryIndex, exposure::Exposure, marked_ids::MarkedIds};
@@ -19,7 +19,7 @@ pub(super) enum RowVerdict {
 pub(super) struct RowRules {
     pub batch_id: BatchId,
     pub trade_date: TradeDate,
-    pub active_rules: u32,
+    pub active_rules: Rules,
     /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
     pub rejects_padded_ids: bool,
     pub adds_no_trade: bool,
@@ -42,7 +42,7 @@ impl RowRules {
         self.check_terms(directory, terms)?;
         let first = index.find_first_trade(row.lookup_index);
         let own_trade = match first {
-            Some(_) if self.active_rules >= RULES_4 => {
+            Some(_) if self.active_rules.has(Capability::PartyScopedIds) => {
                 index.find_member_trade(row.lookup_index, self.submitter)
             }
             _ => first,
@@ -92,15 +92,17 @@ impl RowRules {
     ) -> TradeRecord {
         let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
         // The hash follows the rules that were active when the trade was accepted.
-        let rules_version = match number.batch_id() {
+        let rules = match number.batch_id() {
             batch_id if batch_id == self.batch_id => self.active_rules,
-            batch_id => directory.get_rules_version(BatchId(batch_id.0 - 1)),
+            batch_id => directory.get_collection_rules(batch_id),
         };
         let get_key = || index.get_trade_key(row.lookup_index);
-        let terms_hash = match rules_version {
-            RULES_4.. => row.terms_hash,
-            FIRST_RULES_VERSION => get_key().hash_terms_by_first_rules(&row.terms),
-            _ => get_key().hash_terms(&row.terms),
+        let terms_hash = if rules.has(Capability::TermsSummary) {
+            row.terms_hash
+        } else if rules.has(Capability::SecureTermsHash) {
+            get_key().hash_terms(&row.terms)
+        } else {
+            get_key().hash_terms_by_first_rules(&row.terms)
         };
         TradeRecord { number, terms_hash, buyer, seller }
     }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    Command, Digest, NodeEpoch, Outcome, Principal, PublicKey, RULES_4, Receipt, Rejection,
+    Capability, Command, Digest, NodeEpoch, Outcome, Principal, PublicKey, Receipt, Rejection,
+    Rules,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,18 +47,17 @@ impl Signers {
         &self,
         command: &PreparedCommand,
         directory: &Directory,
-        rules_version: u32,
+        rules: Rules,
     ) -> Result<Option<&StoredResult>, Rejection> {
         let (principal, sequence) = (command.signed.signer, command.signed.sequence);
         let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
-        let is_authentic = command.is_signed_by(key, rules_version);
+        let is_authentic = command.is_signed_by(key, rules);
         let signer = self.0.get(&principal);
         let stored = signer.and_then(|signer| signer.results.get(sequence));
         let previous_key = signer.and_then(|signer| signer.previous_key);
         if let Some((digest, result)) = stored
             && *digest == command.digest
-            && (is_authentic
-                || previous_key.is_some_and(|key| command.is_signed_by(key, rules_version)))
+            && (is_authentic || previous_key.is_some_and(|key| command.is_signed_by(key, rules)))
         {
             return Ok(Some(result));
         }
@@ -66,7 +66,7 @@ impl Signers {
         let next_sequence = results.get_next_sequence();
         let active_epoch = NodeEpoch::from_sequence(next_sequence - 1);
         let (mut is_stale, mut is_in_range) = (false, results.is_in_range(sequence));
-        if rules_version >= RULES_4 && matches!(principal, Principal::Member(_)) {
+        if rules.has(Capability::NodeEpochs) && matches!(principal, Principal::Member(_)) {
             let epoch = NodeEpoch::from_sequence(sequence);
             (is_stale, is_in_range) = match command.get_command() {
                 Some(Command::ClaimEpoch { .. }) => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use kairn_protocol::{
-    AgreementMode, MemberId, Outcome, PERMANENT_DATE, Principal, RULES_4, RULES_5, Receipt,
-    Refusal, TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRejection,
+    AgreementMode, Capability, MemberId, Outcome, PERMANENT_DATE, Principal, Receipt, Refusal,
+    TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRejection,
 };
 use serde::{Deserialize, Serialize};
 
@@ -76,9 +76,10 @@ impl Admission {
         let (pending_count, pair_quota) =
             (exposure.count_pending_trades(), quota.div_ceil(PAIR_QUOTA_DIVISOR));
         let rules = self.build_row_rules(submitter, group);
-        // From rules 5, only a row that would add a trade needs room.
-        let needs_room = |row: &PreparedRow| {
-            active_rules < RULES_5
+        let has_row_quotas = active_rules.has(Capability::RowQuotas);
+        let has_pair_quota = active_rules.has(Capability::PairQuota);
+        let consumes_quota = |row: &PreparedRow| {
+            !has_row_quotas
                 || (self.is_date_accepted(group.trade_date)
                     && matches!(
                         rules.check_row(&self.directory, row, exposure, &self.marked_ids, index),
@@ -86,11 +87,14 @@ impl Admission {
                     ))
         };
         let rows = || group.rows.iter().flatten();
-        let has_new_trade = || active_rules < RULES_5 || rows().any(needs_room);
+        let has_new_trade = || !has_row_quotas || rows().any(consumes_quota);
         let is_pair_full =
             |row: &PreparedRow| exposure.count_pair_trades(row.terms.counterparty) >= pair_quota;
-        let counted =
-            if active_rules == RULES_4 { exposure.count_rolled_trades() } else { pending_count };
+        let counted = if has_pair_quota && !has_row_quotas {
+            exposure.count_rolled_trades()
+        } else {
+            pending_count
+        };
 
         let trade_date = group.trade_date;
         let ledger_date = self.get_date();
@@ -99,9 +103,9 @@ impl Admission {
         {
             Some(Refusal::BatchFull)
         } else if (counted >= quota && has_new_trade())
-            || (active_rules >= RULES_4
+            || (has_pair_quota
                 && pending_count >= pair_quota
-                && rows().any(|row| is_pair_full(row) && needs_room(row)))
+                && rows().any(|row| is_pair_full(row) && consumes_quota(row)))
         {
             Some(Refusal::PendingQuota)
         } else if trade_date > compute_latest_date(ledger_date)
@@ -111,9 +115,7 @@ impl Admission {
         } else {
             None
         };
-        if active_rules < RULES_5
-            || (refusal.is_none() && !self.refused_groups.has_member(submitter))
-        {
+        if !has_row_quotas || (refusal.is_none() && !self.refused_groups.has_member(submitter)) {
             return refusal;
         }
 
@@ -130,13 +132,13 @@ impl Admission {
     /// ledger's clock follows it in bounded steps. A close that the operator set may be at any time.
     fn get_scheduled_date(&self) -> TradeDate {
         let close_ms = self.pipeline.state.next_close_ms.unwrap_or(0);
-        TradeDate::from_time_ms(match self.get_active_rules() {
+        TradeDate::from_time_ms(if !self.get_active_rules().has(Capability::DateReports) {
+            close_ms
+        } else if self.history.is_paused {
             // Wrong clocks may have set the close, and no `Freeze` corrects it during a pause.
-            RULES_5.. if self.history.is_paused => 0,
-            RULES_5.. => {
-                self.pipeline.max_collection_ms.map_or(0, |it| close_ms.saturating_sub(it))
-            }
-            _ => close_ms,
+            0
+        } else {
+            self.pipeline.max_collection_ms.map_or(0, |it| close_ms.saturating_sub(it))
         })
     }
 
@@ -174,7 +176,7 @@ impl Admission {
         let row_count = group.rows.len() as u32;
         let is_date_accepted = self.is_date_accepted(group.trade_date);
         // A clock that was ahead may have admitted trades with a date after the window.
-        let may_repeat = self.get_active_rules() >= RULES_5
+        let may_repeat = self.get_active_rules().has(Capability::DelayedIdExpiry)
             && (self.retention_floor()..PERMANENT_DATE).contains(&group.trade_date);
         let (mut exceptions, mut conflicts) = (Vec::new(), Vec::new());
         let mut submission = Submission {
@@ -294,7 +296,7 @@ impl Submission<'_> {
             number.batch_id(),
             terms.counterparty,
             terms.amount,
-            rules.active_rules >= RULES_4,
+            rules.active_rules.has(Capability::PairQuota),
         );
         let record = rules.create_record(self.directory, row, number, self.index);
         self.index.insert_trade(row.lookup_index, record);

@@ -10,9 +10,9 @@ use std::{
 };
 
 use kairn_protocol::{
-    AssetId, BatchContext, BatchId, Digest, DirectoryView, FIRST_RULES_VERSION, GatewayId,
-    GatewayInfo, Genesis, HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal,
-    PublicKey, Rejection, ReplicaId, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
+    AssetId, BatchContext, BatchId, Digest, DirectoryView, GatewayId, GatewayInfo, Genesis,
+    HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal, PublicKey, Rejection,
+    ReplicaId, Rules, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,7 @@ fn format_isin(isin: &Isin) -> &str {
 
 impl Directory {
     pub(crate) fn new(genesis: &Genesis) -> Result<Self, InvalidGenesis> {
-        validate_parameters(&genesis.parameters, genesis.rules_version).map_err(InvalidGenesis)?;
+        validate_parameters(&genesis.parameters, genesis.rules()).map_err(InvalidGenesis)?;
         let replicas = &genesis.replicas;
         if !(1..=MAX_REPLICAS).contains(&replicas.len())
             || replicas[0].id == ReplicaId(0)
@@ -104,7 +104,7 @@ impl Directory {
         match genesis.rules_version {
             0 => return Err(InvalidGenesis("rules_version must be at least 1".to_owned())),
             // The snapshots of such a network, and so their digests, have no entry.
-            FIRST_RULES_VERSION => {}
+            _ if genesis.rules() == Rules::FIRST => {}
             version => _ = directory.rules_versions.insert(BatchId(0), version),
         }
         let keys = [

@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, AuditorId, IssuerId, MemberAdmission, MemberId, Parameters, Principal, PublicKey,
-    RULES_4, Rejection, is_valid_bic, is_valid_isin,
+    AssetId, AuditorId, Capability, IssuerId, MemberAdmission, MemberId, Parameters, Principal,
+    PublicKey, Rejection, Rules, is_valid_bic, is_valid_isin,
     limits::{MAX_INSTRUMENTS, MAX_MEMBERS},
     normalize_bic,
 };
@@ -29,7 +29,7 @@ impl Directory {
     pub(crate) fn admit_members(
         &mut self,
         admissions: &[MemberAdmission],
-        rules_version: u32,
+        rules: Rules,
     ) -> Result<u32, Rejection> {
         let first_id = self.members.len();
         check_capacity("members", first_id + admissions.len(), MAX_MEMBERS)?;
@@ -38,7 +38,7 @@ impl Directory {
             if !is_valid_bic(bic) {
                 return Err(Rejection::Invalid(format!("the BIC at index {index} is malformed")));
             }
-            let is_registered = if rules_version >= RULES_4 {
+            let is_registered = if rules.has(Capability::NormalizedBics) {
                 self.find_member(bic).is_some() || !new_bics.insert(normalize_bic(bic))
             } else {
                 self.member_ids.contains_key(bic) || !new_bics.insert(bic)
@@ -135,9 +135,9 @@ impl Directory {
     pub(crate) fn set_parameters(
         &mut self,
         parameters: Parameters,
-        rules_version: u32,
+        rules: Rules,
     ) -> Result<(), Rejection> {
-        validate_parameters(&parameters, rules_version).map_err(Rejection::Invalid)?;
+        validate_parameters(&parameters, rules).map_err(Rejection::Invalid)?;
         self.parameters = parameters;
         Ok(())
     }

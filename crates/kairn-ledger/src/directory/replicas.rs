@@ -1,8 +1,8 @@
 //! The replica set, and the version of the rules that it applies.
 
 use kairn_protocol::{
-    BatchId, FIRST_RULES_VERSION, MemberId, Principal, Rejection, ReplicaId, ReplicaInfo,
-    ReplicaKey, limits::MAX_REPLICAS,
+    BatchId, Capability, MemberId, Principal, Rejection, ReplicaId, ReplicaInfo, ReplicaKey, Rules,
+    limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl Directory {
     /// until then, because a mistyped key would be needed for every certificate.
     pub(crate) fn list_next_signers(&self, batch_id: BatchId) -> Vec<ReplicaKey> {
         let mut signers = self.list_replica_keys();
-        if self.get_rules_version(batch_id) > FIRST_RULES_VERSION
+        if self.get_rules(batch_id).has(Capability::SoleSigner)
             && self.count_reported_replicas() == 1
         {
             signers.retain(|signer| self.replicas[&signer.id].reported_rules > 0);
@@ -81,9 +81,14 @@ impl Directory {
         activations
     }
 
-    pub fn get_rules_version(&self, batch_id: BatchId) -> u32 {
+    pub fn get_rules(&self, batch_id: BatchId) -> Rules {
         let activation = self.rules_versions.range(..=batch_id).next_back();
-        activation.map_or(FIRST_RULES_VERSION, |(_, version)| *version)
+        activation.map_or(Rules::FIRST, |(_, version)| Rules::new(*version))
+    }
+
+    /// Returns the rules under which `batch_id` collects its trades: those of the batch before it.
+    pub(crate) fn get_collection_rules(&self, batch_id: BatchId) -> Rules {
+        self.get_rules(BatchId(batch_id.0 - 1))
     }
 
     pub(crate) fn add_replica(&mut self, info: ReplicaInfo) -> Result<(), Rejection> {
@@ -135,7 +140,7 @@ impl Directory {
     }
 
     pub(crate) fn report_rules(&mut self, id: ReplicaId, version: u32) -> Result<(), Rejection> {
-        if version < FIRST_RULES_VERSION {
+        if !Rules::new(version).includes(Rules::FIRST) {
             return Err(Rejection::Invalid("rules versions start at 1".to_owned()));
         }
         self.replicas.entry(id).and_modify(|replica| replica.reported_rules = version);
@@ -154,7 +159,7 @@ impl Directory {
         let outdated = self.replicas.iter().find(|(_, replica)| replica.reported_rules < version);
         let cause = if first_batch <= last_frozen {
             format!("first_batch is {first_batch}, expected a batch after {last_frozen}")
-        } else if version < self.get_rules_version(BatchId(first_batch.0 - 1)) {
+        } else if !Rules::new(version).includes(self.get_collection_rules(first_batch)) {
             format!("version {version} is older than the rules before batch {first_batch}")
         } else if let Some((id, _)) = outdated {
             format!("replica {id} has not reported support for version {version}")

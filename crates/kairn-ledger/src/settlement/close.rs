@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kairn_netting::legacy::{Resolution, RolledTrade};
 use kairn_protocol::{
-    AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
-    RULES_4, RULES_5, StreamId, TradeNumber, compute_backlog_digest,
+    AssetId, BatchCounts, BatchResult, Capability, Digest, Event, EventBuffer, Exclusion, MemberId,
+    MerkleTree, StreamId, TradeNumber, compute_backlog_digest,
 };
 
 use super::{
@@ -97,8 +97,9 @@ impl Settlement {
         let mut resolved = self.resolve_funding(&mut batch, &close, parallelism, on_step);
         // Rules 4 may have left chains and outdated causes in the backlog. The next batch that
         // carries it has all the trades that rolled under those rules, and tries every one.
-        self.last_resolution.is_incomplete |=
-            close.previous_rules_version == RULES_4 && close.rules_version >= RULES_5;
+        self.last_resolution.is_incomplete |= close.previous_rules.has(Capability::CarriedBacklog)
+            && !close.previous_rules.has(Capability::BacklogSetSearch)
+            && close.rules.has(Capability::BacklogSetSearch);
         let frozen = &batch.frozen;
         if resolved.carried.is_some() && frozen.carried.is_none() {
             // A cancelled trade must leave its queue first.
@@ -137,7 +138,7 @@ impl Settlement {
             network_id: self.chain.network_id,
             batch_id,
             previous_digest: self.chain.digest,
-            rules_version: close.rules_version,
+            rules_version: close.rules.version(),
             close_time_ms: frozen.close_time_ms,
             positions_digest: frozen.positions_digest,
             statements_root: tree.root(),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, Instruction, InstructionResult, MemberId, Outcome, RULES_4, Receipt,
-    RecordedCommand, Rejection, Signature, SignedCommand, StreamId, TradeAck, TradeAcks,
+    Capability, Event, EventBuffer, Instruction, InstructionResult, MemberId, Outcome, Receipt,
+    RecordedCommand, Rejection, Rules, Signature, SignedCommand, StreamId, TradeAck, TradeAcks,
     TradeNumber, TradeRejection,
 };
 
@@ -34,7 +34,7 @@ impl Settlement {
         events: &mut EventBuffer,
     ) -> Option<Reply> {
         let (signer, sequence) = (command.signed.signer, command.signed.sequence);
-        let rules_version = command.rules_version;
+        let rules = command.rules;
         match std::mem::replace(&mut command.action, Action::Repeated) {
             Action::Repeated => {
                 let outcome = self.outcomes.get(&signer).and_then(|window| window.get(sequence));
@@ -45,7 +45,7 @@ impl Settlement {
                 if !(self.options.skips_trade_events && matches!(effect, Effect::Trades(..))) {
                     record_command(command.index_in_entry, command.signed, outcome.clone(), events);
                 }
-                self.apply_effect(effect, &outcome, signature, rules_version, events);
+                self.apply_effect(effect, &outcome, signature, rules, events);
                 None
             }
             Action::Deferred(request) => {
@@ -61,7 +61,7 @@ impl Settlement {
                 push_notices(notices, events);
                 if let Request::Withdraw(member, withdrawal) = request
                     && is_applied
-                    && rules_version >= RULES_4
+                    && rules.has(Capability::RedemptionEvents)
                 {
                     events.push(StreamId::NETWORK, &Event::Redeemed { member, withdrawal });
                 }
@@ -82,7 +82,7 @@ impl Settlement {
                     reply.outcome.clone(),
                     events,
                 );
-                self.collect_trades(submitter, &group, &acks, rules_version, events);
+                self.collect_trades(submitter, &group, &acks, rules, events);
                 push_notices(notices, events);
                 Some(reply)
             }
@@ -101,14 +101,14 @@ impl Settlement {
         effect: Effect,
         outcome: &Outcome,
         signature: Signature,
-        rules_version: u32,
+        rules: Rules,
         events: &mut EventBuffer,
     ) {
         match effect {
             Effect::None => {}
             Effect::Trades(submitter, group) => {
                 if let Outcome::Applied(Receipt::Trades(acks)) = outcome {
-                    self.collect_trades(submitter, &group, acks, rules_version, events);
+                    self.collect_trades(submitter, &group, acks, rules, events);
                 }
             }
             Effect::AdmitMembers { keys, is_recovering } => {
@@ -236,7 +236,7 @@ impl Settlement {
         submitter: MemberId,
         group: &PreparedGroup,
         acks: &TradeAcks,
-        rules_version: u32,
+        rules: Rules,
         events: &mut EventBuffer,
     ) {
         let collecting = Arc::make_mut(&mut self.collecting);
@@ -256,7 +256,7 @@ impl Settlement {
                     parties.filter_map(|(party, is_held)| is_held.then_some((party, number))),
                 );
             }
-            if rules_version >= RULES_4 {
+            if rules.has(Capability::CertifiedTrades) {
                 for party in [submitter, row.terms.counterparty] {
                     let hasher = get_or_extend(&mut self.trade_hashers, party);
                     hasher.add_trade(

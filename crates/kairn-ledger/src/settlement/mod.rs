@@ -30,8 +30,8 @@ use std::{
 use kairn_netting::{Parallelism, legacy::WaitingTrades};
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
-    BlockHasher, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog, MemberId,
-    Outcome, Principal, RULES_4, RULES_5, StreamId, Trade, TradeKey, TradeNumber,
+    BlockHasher, Capability, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog,
+    MemberId, Outcome, Principal, StreamId, Trade, TradeKey, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -217,12 +217,12 @@ impl Settlement {
                 output.progress = Some(self.announce_settlement(*settle, events)?);
                 settled_batch = self.closed_batch.take();
             }
-            AdmittedBody::BeginEpoch { epoch, rules_version } => {
+            AdmittedBody::BeginEpoch { epoch, rules } => {
                 events.push(StreamId::NETWORK, &Event::EpochBegan(epoch));
-                if rules_version >= RULES_4 {
+                if rules.has(Capability::NetworkNotices) {
                     self.notify_members(&Event::EpochBegan(epoch), events);
                 }
-                if rules_version >= RULES_5 {
+                if rules.has(Capability::PermissionReset) {
                     for member in iter_member_ids().take(self.members.len()) {
                         self.set_funding_switch(member, false);
                         self.revoke_authorisations(member);

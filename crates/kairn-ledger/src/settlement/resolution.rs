@@ -9,7 +9,7 @@ use kairn_netting::{
         WaitingTrades, resolve_batch, resolve_carrying_batch,
     },
 };
-use kairn_protocol::{RULES_4, RULES_5, TradeNumber};
+use kairn_protocol::{Capability, TradeNumber};
 
 use super::{
     Settlement, Step, carried::CarriedOutcome, freeze::OpenBatch, funding::BatchCover,
@@ -38,9 +38,9 @@ impl Settlement {
         let (funded, prepared_results) = self.take_prepared_resolution(batch, parallelism).unzip();
         let mut prepared_results = prepared_results.unwrap_or_default();
         let (frozen, is_carrying) = (&batch.frozen, batch.frozen.carried.is_some());
-        let has_rules_4 = close.rules_version >= RULES_4;
+        let can_carry = close.rules.has(Capability::CarriedBacklog);
         if !is_carrying && let Some(resolution) = funded {
-            let carried = has_rules_4.then(CarriedOutcome::default);
+            let carried = can_carry.then(CarriedOutcome::default);
             return BatchResolution { resolution, carried, prepared_results };
         }
         let (added_edge_count, _) = frozen.count_carried_edges_and_legs(&self.waiting);
@@ -74,7 +74,7 @@ impl Settlement {
                 _ => None,
             });
         };
-        if !has_rules_4 {
+        if !can_carry {
             let resolution = resolve_batch(&frozen.netted, &funding, parallelism, end_step);
             return BatchResolution { resolution, carried: None, prepared_results };
         }
@@ -89,9 +89,9 @@ impl Settlement {
             self.backlog.iter_trades(numbers).for_each(|(trade, _)| trades.push(*trade));
             trades
         };
-        let rules = match close.rules_version {
-            RULES_5.. => BacklogRules::Rules5 { previous_absences: &self.last_absences },
-            _ => BacklogRules::Rules4,
+        let rules = match close.rules.has(Capability::BacklogSetSearch) {
+            true => BacklogRules::Rules5 { previous_absences: &self.last_absences },
+            false => BacklogRules::Rules4,
         };
         let CarriedResolution {
             mut resolution,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{limits::MAX_AMOUNT, *};
+use kairn_protocol::{Capability, RULES_4, RULES_5, limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -260,7 +260,7 @@ impl Generator {
                 batch_id: pipeline.collecting_batch(),
                 time_ms: self.pick(&[0, START_MS, START_MS + DAY_MS, u64::MAX]),
             },
-            3 if network.ledger.admission().get_active_rules() >= RULES_4
+            3 if network.ledger.admission().get_active_rules().has(Capability::NetworkNotices)
                 && self.rng.random_ratio(1, 20) =>
             {
                 Entry::BeginEpoch {

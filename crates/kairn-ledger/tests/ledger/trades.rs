@@ -117,7 +117,7 @@ fn small_and_large_terms_are_compared_on_both_sides_of_the_activation_of_rules_4
         }
         network.run_batch();
     }
-    assert_eq!(network.ledger.admission().get_active_rules(), 4);
+    assert_eq!(network.ledger.admission().get_active_rules().version(), 4);
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn apply_rules_4_command(network: &mut Network, trades: &Trades, rng: &mut ChaCh
             encode(&Command::Instruct { instruction, trades: numbers })
         }
         12 => encode(&Command::ReportFundingEnabled { is_enabled: rng.random_ratio(3, 4) }),
-        13 if network.ledger.admission().get_active_rules() >= RULES_4 => {
+        13 if network.ledger.admission().get_active_rules().has(Capability::NodeEpochs) => {
             sequence = NodeEpoch::from_sequence(sequence).next().claim_sequence();
             encode(&Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: 1 })
         }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Command;
 use crate::{
-    DecodeError, Digest, HistoryEpochId, NetworkId, Principal, SecretKey, Signature, TradeGroup,
-    decode, decode_next, encode, encode_into,
+    Capability, DecodeError, Digest, HistoryEpochId, NetworkId, Principal, Rules, SecretKey,
+    Signature, TradeGroup, decode, decode_next, encode, encode_into,
 };
 
 /// The digests of a back office's idempotency key, and of the request that first used it.
@@ -54,6 +54,20 @@ pub struct PayloadParts {
 }
 
 impl PayloadParts {
+    /// Returns the first rules whose replicas can decode the payload.
+    pub fn get_required_rules(&self) -> Rules {
+        let is_epoch_bound = self.history_epoch.is_some();
+        let is_bound_pause = is_epoch_bound && matches!(self.command, Command::SetPaused { .. });
+        let capabilities = [
+            self.command.get_required_capability(),
+            self.holds_conflicts.then_some(Capability::Matching),
+            self.adds_no_trade.then_some(Capability::IdInstructions),
+            is_epoch_bound.then_some(Capability::EpochBoundCommands),
+            is_bound_pause.then_some(Capability::PermissionReset),
+        ];
+        Rules::find_first_with(capabilities.into_iter().flatten())
+    }
+
     /// Returns the request key, unless rules 4 ignore it. Trade ids make a group idempotent, and a
     /// claim that consumes its sequence has begun its epoch, so no key may reject it.
     pub fn get_effective_key(&self) -> Option<RequestKey> {

@@ -161,7 +161,7 @@ fn find_rules_problem(node: &Node, view: &PipelineView) -> Option<Problem> {
             "Rules {version} apply from batch {first_batch}, at which each replica that lacks them stops: \
              {}. Upgrade those, or cancel with `kairn operator activate-rules {} --first-batch {first_batch}`.",
             format_ids(&ids),
-            directory.get_rules_version(view.pipeline.last_frozen)
+            directory.get_rules(view.pipeline.last_frozen)
         );
         Problem::new_warning("rules_unsupported", message)
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
-use kairn_protocol::{HistoryEpochId, LogIndex, RULES_5};
+use kairn_protocol::{Capability, HistoryEpochId, LogIndex};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -188,7 +188,7 @@ fn find_disk_failure(error: anyhow::Error) -> Option<ReplicaError> {
 fn check_rules_supported(node: &Node, admission: &Admission) -> Result<(), ReplicaError> {
     let batch_id = admission.pipeline().collecting_batch();
     let (required, supported) =
-        (admission.directory().get_rules_version(batch_id), node.get_supported_rules());
+        (admission.directory().get_rules(batch_id).version(), node.get_supported_rules());
     if required > supported {
         return Err(ReplicaError::UnsupportedRules { batch_id, required, supported });
     }
@@ -225,7 +225,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
         progress.pipeline = pipeline;
         progress.ledger_date =
-            (admission.get_active_rules() >= RULES_5).then(|| admission.get_date());
+            admission.get_active_rules().has(Capability::DateReports).then(|| admission.get_date());
         progress.history_epoch = admission.history_epoch().id;
         progress.settled_digest = admission.chain().digest;
     });

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kairn_consensus::{ApplyPoint, SnapshotPoint};
 use kairn_ledger::{Admission, SettlementSnapshot};
-use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, RULES_4, decode, encode};
+use kairn_protocol::{Attestation, BatchId, Capability, Digest, LogIndex, decode, encode};
 use kairn_storage::{IndexCheckpoint, Snapshot, SnapshotStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ fn decode_metadata(metadata: &[u8]) -> Result<Metadata, ReplicaError> {
 /// Starts to write stored format 2 if the settled batch `batch_id` has rules 4. Until then, a replica
 /// of release 0.4.0 may copy these files, and this replica may go back to that release.
 fn select_stored_format(node: &Node, batch_id: BatchId) {
-    if node.get_directory().get_rules_version(batch_id) >= RULES_4 {
+    if node.get_directory().get_rules(batch_id).has(Capability::StoredFormat2) {
         node.consensus.enable_format_2();
         node.history.enable_format_2();
         node.trade_index.read().enable_format_2();

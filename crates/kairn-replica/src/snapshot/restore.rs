@@ -9,7 +9,7 @@ use kairn_coordinator::rejoin::compute_epoch;
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, RULES_4, ReplicaId, decode,
+    Capability, Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, ReplicaId, decode,
     is_attested_by_majority, is_in_history,
 };
 use kairn_storage::{
@@ -158,7 +158,7 @@ pub(crate) async fn download_snapshot(
         FatalError::AbandonedHistory { index: own_index }
     );
     // The node gets this index only after `note_restored` has selected the stored format.
-    if state.admission.get_active_rules() >= RULES_4 {
+    if state.admission.get_active_rules().has(Capability::StoredFormat2) {
         state.trade_index.get_reader().enable_format_2();
     }
     node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;

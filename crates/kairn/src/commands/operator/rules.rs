@@ -9,7 +9,7 @@ use kairn_ledger::validate_parameters;
 use kairn_platform::Environment;
 use kairn_protocol::{
     Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4, RULES_5,
-    RULES_VERSION, Rejection,
+    Rejection, Rules,
 };
 use serde_json::json;
 
@@ -95,7 +95,7 @@ pub async fn update_parameters(
     };
     // Unchanged values are sent too, because that keeps a delayed change from applying.
     if args != ParametersArgs::default() {
-        validate_parameters(&parameters, RULES_VERSION).map_err(anyhow::Error::msg)?;
+        validate_parameters(&parameters, Rules::NEWEST).map_err(anyhow::Error::msg)?;
         // The command has every parameter, so it would undo any change since they were read.
         match client.execute_exclusively(&Command::SetParameters(parameters.clone())).await {
             Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => {
@@ -203,7 +203,7 @@ pub async fn activate_rules(
     output: Output,
 ) -> anyhow::Result<()> {
     // The ledger cannot check this: release 0.5.0 would replay the activation with another outcome.
-    validate_parameters(&get_parameters(client).await?, version).map_err(|cause| {
+    validate_parameters(&get_parameters(client).await?, Rules::new(version)).map_err(|cause| {
         anyhow::anyhow!("under rules {version}, {cause}; change it with `operator parameters`")
     })?;
     let has_explicit_batch = first_batch.is_some();
