@@ -59,6 +59,29 @@ impl Workspace {
         Self { directory: tempfile::tempdir().unwrap(), nodes: BTreeMap::new(), trade_date }
     }
 
+    /// Unpacks `tests/fixtures/NAME.tar.gz`, and moves its nodes to free ports.
+    pub fn unpack_fixture(name: &str) -> Self {
+        let mut workspace = Self::new();
+        let archive = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        tar.args(["-xzf", &archive]).current_dir(&workspace.directory);
+        assert!(tar.status().unwrap().success());
+        workspace.trade_date = workspace.read_file("trade-date").trim().parse().unwrap();
+        let replace_address = |name: &str, address: &str| {
+            let text = workspace.read_file(&format!("network/{name}"));
+            let stored = text.split('"').find(|value| value.starts_with("127.0.0.1:")).unwrap();
+            workspace.write_file(&format!("network/{name}"), &text.replace(stored, address));
+        };
+        let replica_address = allocate_address();
+        replace_address("network.toml", &replica_address);
+        replace_address("replicas/1/replica.toml", &replica_address);
+        for member in fs::read_dir(workspace.get_path("network/members")).unwrap() {
+            let bic = member.unwrap().file_name().into_string().unwrap();
+            replace_address(&format!("members/{bic}/member.toml"), &allocate_address());
+        }
+        workspace
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -12,6 +12,7 @@ mod migration;
 mod offline;
 mod operator;
 mod recovery;
+mod release_fixture;
 mod repair;
 mod runs;
 mod upgrades;

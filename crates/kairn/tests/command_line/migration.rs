@@ -8,7 +8,7 @@ use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
 use kairn_protocol::{AssetAmount, AssetId, Command};
 use tokio::time::{sleep, timeout};
 
-use crate::{fixture::*, upgrades::unpack_fixture};
+use crate::fixture::*;
 
 fn copy_directory(path: &Path, disk: &MemoryFileSystem) {
     disk.create_directory(path).unwrap();
@@ -50,7 +50,7 @@ async fn check_node(node: &MemberNode, bic: &str) {
 
 #[tokio::test]
 async fn member_directory_of_format_1_survives_a_crash_at_any_step_of_its_migration() {
-    let mut workspace = unpack_fixture(1);
+    let mut workspace = Workspace::unpack_fixture("format-1");
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
     for (seed, bic) in (0..).zip([BUYER, SELLER, BUYER, SELLER]) {

@@ -1,7 +1,5 @@
 //! What an upgrade relies on: rolling restarts, the activation of rules, and stored formats.
 
-use std::process::Command;
-
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -63,36 +61,9 @@ fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
     workspace.wait_until("audit", |audit| audit["settled"] == 1);
 }
 
-/// Unpacks what `scripts/create-format-fixture` stored, and moves its nodes to free ports.
-pub fn unpack_fixture(version: u32) -> Workspace {
-    let mut workspace = Workspace::new();
-    let archive = format!("{}/tests/fixtures/format-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    let mut tar = Command::new("tar");
-    assert!(
-        tar.args(["-xzf", &archive])
-            .current_dir(workspace.get_path(""))
-            .status()
-            .unwrap()
-            .success()
-    );
-    workspace.trade_date = workspace.read_file("trade-date").trim().parse().unwrap();
-    let replace_address = |name: &str, address: &str| {
-        let text = workspace.read_file(&format!("network/{name}"));
-        let stored = text.split('"').find(|value| value.starts_with("127.0.0.1:")).unwrap();
-        workspace.write_file(&format!("network/{name}"), &text.replace(stored, address));
-    };
-    let replica_address = allocate_address();
-    replace_address("network.toml", &replica_address);
-    replace_address("replicas/1/replica.toml", &replica_address);
-    for bic in [BUYER, SELLER] {
-        replace_address(&format!("members/{bic}/member.toml"), &allocate_address());
-    }
-    workspace
-}
-
 /// Starts the fixture's nodes, and checks each kind of stored file through what only it holds.
 fn check_fixture_network(version: u32, is_restored: bool) {
-    let mut workspace = unpack_fixture(version);
+    let mut workspace = Workspace::unpack_fixture(&format!("format-{version}"));
     if is_restored {
         std::fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
         workspace.get_text(

@@ -1,0 +1,224 @@
+//! Opens what release 0.6.0 stored under rules 5. `scripts/create-release-fixture` describes each trade.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+/// The member whose agreement with the seller is matched.
+const MATCHER: &str = "MTCHGB2L";
+const MEMBERS: [&str; 3] = [BUYER, SELLER, MATCHER];
+/// The buyer's trades that a quota keeps in its outbox, in their order.
+const BUYER_QUEUED_IDS: [&str; 4] = ["QUEUED-HELD-1", "QUEUED-HELD-2", "QUEUED-1", "QUEUED-2"];
+
+fn read_json(workspace: &Workspace, name: &str) -> Value {
+    serde_json::from_str(&workspace.read_file(name)).unwrap()
+}
+
+/// Asserts that `actual` equals `recorded`, except that its objects may have further fields.
+#[track_caller]
+fn assert_includes(actual: &Value, recorded: &Value, path: &str) {
+    match (actual, recorded) {
+        (Value::Object(_), Value::Object(fields)) => {
+            for (name, field) in fields {
+                assert_includes(&actual[name], field, &format!("{path}.{name}"));
+            }
+        }
+        (Value::Array(items), Value::Array(recorded_items)) => {
+            assert_eq!(items.len(), recorded_items.len(), "{path}: {actual}");
+            assert_starts_with(actual, recorded, path);
+        }
+        _ => assert_eq!(actual, recorded, "{path}"),
+    }
+}
+
+#[track_caller]
+fn assert_starts_with(actual: &Value, recorded: &Value, path: &str) {
+    for (index, item) in recorded.as_array().unwrap().iter().enumerate() {
+        assert_includes(&actual[index], item, &format!("{path}[{index}]"));
+    }
+}
+
+/// Starts the replica, and checks its state and history against the backup's summary.
+fn start_and_audit_replica(workspace: &mut Workspace, later_trade_count: u64) {
+    let summary = read_json(workspace, "summary.json");
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(1);
+    let status = &workspace.wait_until("status", |_| true)["replicas"][0]["status"];
+    let snapshot_index = status["snapshot_index"].as_u64().unwrap();
+    assert!((1..summary["last_index"].as_u64().unwrap()).contains(&snapshot_index), "{status}");
+    assert_eq!(status["settled_digest"], summary["settled_digest"]);
+    assert_eq!(status["accepted_trade_count"], 111 + later_trade_count);
+    let audit = workspace.get_json("audit");
+    assert_eq!([&audit["settled"], &audit["cancelled"]], [102, 1]);
+    assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
+}
+
+/// Compares the member's pending trades, events and statement with the answers of 0.6.0.
+fn check_recorded_answers(workspace: &Workspace, bic: &str) {
+    let read_answer = |query: &str| read_json(workspace, &format!("answers/{bic}-{query}.json"));
+    for (query, list) in [("pending", "trades"), ("events", "events")] {
+        let recorded = &read_answer(query)[list];
+        assert!(!recorded.as_array().unwrap().is_empty());
+        let text = workspace.get_text(&format!("{query} --as {bic} --json"));
+        let pages = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let items = pages.flat_map(|page| page[list].as_array().unwrap().clone());
+        assert_starts_with(&items.collect(), recorded, &format!("{bic} {query}"));
+    }
+    let shortfalls = &workspace.get_json(&format!("pending --as {bic}"))["shortfalls"];
+    assert_includes(shortfalls, &read_answer("pending")["shortfalls"], "shortfalls");
+
+    let statement = workspace.get_json(&format!("statement {} --as {bic}", workspace.trade_date));
+    let mut recorded = read_answer("statement");
+    // `kairn verify` checks the proof, whose encoding may change.
+    recorded.as_object_mut().unwrap().remove("proof").unwrap();
+    assert_includes(&statement, &recorded, &format!("{bic} statement"));
+    workspace.write_file("statement.json", &statement.to_string());
+    workspace.get_text("verify statement.json");
+    workspace.get_text(&format!("verify answers/{bic}-statement.json"));
+}
+
+fn list_queued_ids(workspace: &Workspace, bic: &str) -> Vec<String> {
+    let text = workspace.get_text(&format!("queued --as {bic}"));
+    text.lines().skip(1).map(|row| row.split(',').next().unwrap().to_owned()).collect()
+}
+
+/// Submits the matcher's purchases of one unit for 10, and returns the report.
+fn submit_matcher_purchases(workspace: &Workspace, submitter: &str, trade_ids: &[&str]) -> Value {
+    let format_row = |id| format!("{id},{MATCHER},{SELLER},{ISIN},1,10,{}\n", workspace.trade_date);
+    let rows: String = trade_ids.iter().map(format_row).collect();
+    workspace.write_file("matcher.csv", &format!("{TRADES_HEADER}\n{rows}"));
+    workspace.get_json(&format!("submit matcher.csv --as {submitter}"))
+}
+
+/// Repeats the stored deposits, withdrawals and trades. None may apply again.
+fn repeat_stored_requests(workspace: &Workspace) {
+    workspace.get_text(&format!("deposit {BUYER} EUR 10000 --reference CASH-1"));
+    for (amount, key) in [(100, "snapshot-withdrawal"), (200, "tail-withdrawal")] {
+        workspace.get_text(&format!("withdraw EUR {amount} --idempotency-key {key} --as {BUYER}"));
+        let other_request = format!("withdraw EUR 1 --idempotency-key {key} --as {BUYER}");
+        workspace.expect_error(&other_request, 1, "idempotency key");
+    }
+    for (amount, key) in [(40, "snapshot-cap"), (2, "tail-cap")] {
+        workspace
+            .get_text(&format!("authorise EUR {amount} --idempotency-key {key} --as {SELLER}"));
+    }
+    let settled_ids = (1..=100).map(|number| format!("SETTLED-{number}"));
+    let trade_ids = Vec::from_iter(settled_ids.chain(["HELD", "CANCELLED"].map(String::from)));
+    assert_eq!(workspace.submit_purchases(&trade_ids)["duplicate"], 102);
+    let report = submit_matcher_purchases(workspace, MATCHER, &["TAIL-SETTLED", "TAIL-PENDING"]);
+    assert_eq!(report["duplicate"], 2);
+}
+
+/// Waits until the member's pending trades are `expected`, each as its id and its reason.
+#[track_caller]
+fn wait_for_pending_trades(workspace: &Workspace, bic: &str, expected: &[(&str, &str)]) {
+    workspace.wait_until(&format!("pending --as {bic}"), |page| {
+        let trades = page["trades"].as_array().unwrap().iter();
+        let reasons = trades.map(|it| json!([it["trade"]["trade_id"], it["wait_reason"]]));
+        Value::from_iter(reasons) == json!(expected)
+    });
+}
+
+/// Expects every queued trade to be accepted. Checks that only the blocked trades wait, and then
+/// removes each cause and checks the final balances.
+fn settle_all_trades(workspace: &Workspace) {
+    workspace.start_batches();
+    let buyer_trades = [
+        ("HELD", "own_hold"),
+        ("CONFLICT", "counterparty_hold"),
+        ("CANCEL-REQUESTED", "counterparty_hold"),
+        ("LACKS-CASH-1", "own_cash"),
+        ("LACKS-CASH-2", "own_cash"),
+        ("LACKS-CASH-3", "own_cash"),
+        ("LACKS-UNITS", "counterparty_securities"),
+        ("QUEUED-HELD-1", "own_hold"),
+        ("QUEUED-HELD-2", "own_hold"),
+    ];
+    wait_for_pending_trades(workspace, BUYER, &buyer_trades);
+    let unmatched_ids = ["UNMATCHED", "QUEUED-UNMATCHED"];
+    wait_for_pending_trades(workspace, MATCHER, &unmatched_ids.map(|id| (id, "own_unmatched")));
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "102");
+
+    assert_eq!(submit_matcher_purchases(workspace, MATCHER, &unmatched_ids)["duplicate"], 2);
+    for trade_id in ["HELD", "QUEUED-HELD-1", "QUEUED-HELD-2"] {
+        workspace.get_text(&format!("release {trade_id} --as {BUYER}"));
+    }
+    workspace.get_text(&format!("hold HELD --idempotency-key snapshot-hold --as {BUYER}"));
+    workspace.get_text(&format!("release CONFLICT --as {SELLER}"));
+    workspace.get_text(&format!("cancel CANCEL-REQUESTED --as {BUYER}"));
+    workspace.get_text(&format!("deposit {BUYER} EUR 60000 --reference CASH-3"));
+    workspace.get_text(&format!("deposit {SELLER} {ISIN} 1000 --reference UNITS-2"));
+    let balances = [(BUYER, "8630", "1109"), (SELLER, "61120", "86"), (MATCHER, "450", "5")];
+    for (bic, cash, units) in balances {
+        wait_for_pending_trades(workspace, bic, &[]);
+        workspace.wait_for_holding(bic, "EUR", "balance", cash);
+        workspace.wait_for_holding(bic, ISIN, "balance", units);
+    }
+    let audit = workspace.wait_until("audit", |audit| audit["pending"] == 0);
+    assert_eq!([&audit["settled"], &audit["cancelled"]], [117, 2]);
+}
+
+#[test]
+fn data_directories_of_0_6_0_open_whole() {
+    let mut workspace = Workspace::unpack_fixture("release-0.6.0");
+    start_and_audit_replica(&mut workspace, 1);
+    for bic in MEMBERS {
+        workspace.start_member(bic);
+        check_recorded_answers(&workspace, bic);
+    }
+    assert_eq!(list_queued_ids(&workspace, BUYER), BUYER_QUEUED_IDS);
+    workspace.get_text("operator parameters --max-pending-trades 1000");
+    for bic in MEMBERS {
+        wait_for_condition("trades stay queued", || list_queued_ids(&workspace, bic).is_empty());
+    }
+    // The ledger already had IN-FLIGHT, which was also in the matcher's outbox.
+    workspace.wait_until("status", |it| it["replicas"][0]["status"]["accepted_trade_count"] == 117);
+
+    repeat_stored_requests(&workspace);
+    for bic in MEMBERS {
+        for query in ["balances", "agreements"] {
+            let recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            assert_includes(&workspace.get_json(&format!("{query} --as {bic}")), &recorded, query);
+        }
+    }
+    let funding = workspace.wait_until(&format!("funding --as {SELLER}"), |_| true);
+    assert_eq!(funding["node"]["is_funding_enabled"], false);
+    workspace.get_text(&format!("funding resume --as {SELLER}"));
+    settle_all_trades(&workspace);
+    workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "42");
+}
+
+/// Follows the runbook "After a loss of data".
+#[test]
+fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
+    let mut workspace = Workspace::unpack_fixture("release-0.6.0");
+    workspace.get_text("backup backup --verify-only");
+    fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
+    workspace
+        .get_text("restore backup --config network/replicas/1/replica.toml --allow-lost-majority");
+    start_and_audit_replica(&mut workspace, 0);
+    workspace.get_text("operator allow-withdrawals");
+    for bic in MEMBERS {
+        fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
+        workspace.start_member(bic);
+        check_recorded_answers(&workspace, bic);
+    }
+    repeat_stored_requests(&workspace);
+    workspace.wait_for_holding(BUYER, "EUR", "balance", "8700");
+    workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "0");
+
+    // In the pause, both parties submit each lost trade.
+    workspace.get_text("operator parameters --max-pending-trades 1000");
+    assert_eq!(workspace.submit_purchases(&BUYER_QUEUED_IDS)["accepted"], 4);
+    assert_eq!(workspace.get_json(&format!("submit purchases.csv --as {SELLER}"))["duplicate"], 4);
+    let report = submit_matcher_purchases(&workspace, SELLER, &["IN-FLIGHT", "QUEUED-UNMATCHED"]);
+    assert_eq!(report["accepted"], 2);
+    assert_eq!(submit_matcher_purchases(&workspace, MATCHER, &["IN-FLIGHT"])["duplicate"], 1);
+    for bic in MEMBERS {
+        workspace.get_text(&format!("funding resume --as {bic}"));
+    }
+    workspace.get_text("operator resume");
+    settle_all_trades(&workspace);
+}
