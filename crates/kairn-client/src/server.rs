@@ -44,6 +44,14 @@ impl ServerId {
     pub fn is_gateway(self) -> bool {
         self.to_replica().is_none()
     }
+
+    /// Among equally healthy servers, the client with `client_key` prefers the lowest rank.
+    pub fn compute_rank(self, client_key: PublicKey) -> Digest {
+        match self {
+            Self::Gateway(id) => Digest::hash_value("kairn gateway rank", &(client_key, id)),
+            Self::Replica(id) => Digest::hash_value("kairn replica rank", &(client_key, id)),
+        }
+    }
 }
 
 impl fmt::Display for ServerId {
@@ -125,10 +133,7 @@ struct Failure {
 
 impl Server {
     pub fn new(id: ServerId, key: PublicKey, address: &str, client_key: PublicKey) -> Self {
-        let rank = match id {
-            ServerId::Gateway(id) => Digest::hash_value("kairn gateway rank", &(client_key, id)),
-            ServerId::Replica(id) => Digest::hash_value("kairn replica rank", &(client_key, id)),
-        };
+        let rank = id.compute_rank(client_key);
         let (abandoned, state) = Default::default();
         Self { id, key, address: address.to_owned(), abandoned, rank, state }
     }

@@ -11,6 +11,7 @@ mod clock;
 mod driver;
 mod faults;
 mod files;
+pub mod floor;
 mod member;
 mod plan;
 mod process;

@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod fixture;
+mod floor;
 mod gateways;
 mod input_files;
 mod instruction_files;

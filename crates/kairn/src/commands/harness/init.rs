@@ -75,7 +75,10 @@ impl InitArgs {
             ..spec
         };
         let plan = WorkloadPlan { is_readmission_enabled: !self.no_readmission, workload };
-        create_network(&NetworkLayout::new(&self.directory), &topology, &plan)
+        let layout = NetworkLayout::new(&self.directory);
+        let network = create_network(&layout, &topology, &plan)?;
+        kairn_testkit::floor::write_floor_configs(&layout, &network)?;
+        Ok(network)
     }
 }
 

@@ -106,6 +106,8 @@ enum Step {
         #[command(flatten)]
         limits: LossLimits,
     },
+    /// Any machine: measure the lowest acknowledgement latency that the machines allow for the plan
+    Floor(super::floor::FloorArgs),
 }
 
 pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
@@ -153,6 +155,7 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
                 merge_run(&layout, &plan, &summaries, &output_directory, options, &progress);
             print_report(&block_on(merge)?)
         }
+        Step::Floor(floor) => super::floor::run(floor, args.plan, output),
         Step::Drain { output: output_directory, network } => {
             let layout = NetworkLayout::new(network.get_directory());
             block_on(drain_run(&layout, &load_plan(layout.get_root())?, &output_directory))

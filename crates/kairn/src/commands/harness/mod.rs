@@ -4,6 +4,7 @@ pub mod bench;
 pub mod bench_history;
 pub mod cluster;
 pub mod demo;
+mod floor;
 pub mod init;
 pub mod load;
 pub mod simulate;
