@@ -31,20 +31,25 @@ impl BucketCounts {
 
     /// Interpolates within a bucket, as Prometheus does. Returns `None` if there is no observation.
     pub fn estimate_quantile_ms(&self, quantile: f64) -> Option<f64> {
-        let mut rank = quantile * self.0.iter().map(|count| *count as f64).sum::<f64>();
-        if rank == 0.0 {
-            return None;
-        }
-        let mut lower_ms = 0.0;
-        for (count, upper_ms) in self.0.iter().zip(BOUNDS_MS) {
-            let (count, upper_ms) = (*count as f64, upper_ms as f64);
-            if rank <= count {
-                return Some(lower_ms + (upper_ms - lower_ms) * rank / count);
-            }
-            (rank, lower_ms) = (rank - count, upper_ms);
-        }
-        Some(lower_ms)
+        estimate_quantile(&self.0, &BOUNDS_MS, quantile)
     }
+}
+
+/// Returns a value in the unit of `bounds`, which are the upper bounds of all `counts` but the last.
+pub(crate) fn estimate_quantile(counts: &[u64], bounds: &[u64], quantile: f64) -> Option<f64> {
+    let mut rank = quantile * counts.iter().map(|count| *count as f64).sum::<f64>();
+    if rank == 0.0 {
+        return None;
+    }
+    let mut lower = 0.0;
+    for (count, upper) in counts.iter().zip(bounds) {
+        let (count, upper) = (*count as f64, *upper as f64);
+        if rank <= count {
+            return Some(lower + (upper - lower) * rank / count);
+        }
+        (rank, lower) = (rank - count, upper);
+    }
+    Some(lower)
 }
 
 #[derive(Clone, Copy, Debug, Default)]

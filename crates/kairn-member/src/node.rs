@@ -273,6 +273,11 @@ impl MemberNode {
         self.0.context.outbox.submit_trades(trades, holds_conflicts, start).await
     }
 
+    /// Returns the time that this process's trade groups have spent in the outbox and in the network.
+    pub fn get_hop_stats(&self) -> kairn_http::HopStats {
+        self.0.context.outbox.read(|state| state.hop_stats.clone())
+    }
+
     /// Returns how many trades have no answer, and why they wait.
     pub fn get_outbox_status(&self) -> OutboxStatus {
         self.0.context.outbox.get_status(self.client())

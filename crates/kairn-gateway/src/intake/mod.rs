@@ -6,6 +6,7 @@ mod summary;
 mod window;
 
 use kairn_api::{CommandId, proto};
+use kairn_http::{Hop, HopStats};
 use kairn_protocol::{Outcome, Principal, Refusal, SignedCommand, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -100,9 +101,17 @@ impl Intake {
         build_reply: impl Fn(u64, T) -> Reply,
     ) {
         let (mut window, now) = (self.window.lock(), Instant::now());
+        let mut is_awaited = false;
         for (key, item) in replies {
-            window.answer_command(&key, || build_reply(key.sequence, item), now);
+            is_awaited |= window.answer_command(&key, || build_reply(key.sequence, item), now);
         }
+        if is_awaited {
+            window.hop_stats.count_message(Hop::GatewayRoundTrip);
+        }
+    }
+
+    pub fn get_hop_stats(&self) -> HopStats {
+        self.window.lock().hop_stats.clone()
     }
 
     /// Returns the quota bytes of all unanswered commands.

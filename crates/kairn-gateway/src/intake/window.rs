@@ -6,6 +6,7 @@ use std::{
 };
 
 use kairn_api::CommandId;
+use kairn_http::{Hop, HopStats};
 use kairn_protocol::{Principal, Refusal, SignedCommand};
 use tokio::time::Instant;
 
@@ -44,6 +45,7 @@ pub(super) struct Window {
     /// never waits behind trades.
     classes: [Class; 2],
     pub own_command: Option<SignedCommand>,
+    pub hop_stats: HopStats,
 }
 
 #[derive(Default)]
@@ -135,25 +137,31 @@ impl Window {
         Ok(())
     }
 
+    /// Returns whether a stream waited for the reply.
     pub fn answer_command(
         &mut self,
         key: &WaiterKey,
         build_reply: impl FnOnce() -> Reply,
         now: Instant,
-    ) {
+    ) -> bool {
         let has_waiter = |class: &&mut Class| {
             class.lanes.get(&key.signer).is_some_and(|lane| lane.waiters.contains_key(key))
         };
-        let Some(class) = self.classes.iter_mut().find(has_waiter) else { return };
+        let Some(class) = self.classes.iter_mut().find(has_waiter) else { return false };
         let (lane, waiter) = class.remove_waiter(key).expect("the class has the waiter");
         let (reply, cost_bytes) = (build_reply(), get_cost_bytes(&waiter.command.command));
         let summary = reply.summary;
         lane.quota.charge(summary.repeated_trade_count as usize * REPEATED_TRADE_COST_BYTES, now);
         lane.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
         class.max_waits[0] = class.max_waits[0].max(now - waiter.arrived_at);
+        if let Some(sent_at) = waiter.sent_at {
+            self.hop_stats.record_duration(Hop::GatewayQueue, sent_at - waiter.arrived_at, 1);
+            self.hop_stats.record_duration(Hop::GatewayRoundTrip, now - sent_at, 1);
+        }
         for stream in waiter.streams {
             let _ = stream.send(reply.clone());
         }
+        true
     }
 
     /// Returns the commands of the next bundle, and whether more are unsent.
@@ -173,6 +181,9 @@ impl Window {
                 }
                 turns.extend((!lane.unsent.is_empty()).then_some(signer));
             }
+        }
+        if byte_count > 0 {
+            self.hop_stats.count_message(Hop::GatewayQueue);
         }
         (commands, self.has_unsent())
     }

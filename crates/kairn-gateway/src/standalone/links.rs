@@ -174,13 +174,19 @@ fn merge_requests(
 ) -> impl Stream<Item = LinkRequest> + use<> {
     let state = (Arc::downgrade(gateway), source_token);
     let controls = stream::unfold(state, async |(gateway, mut token)| {
-        let body = match timeout(STATUS_INTERVAL, token.changed()).await {
-            Ok(result) => result.ok().map(|()| Body::SourceToken(*token.borrow_and_update()))?,
-            Err(_) => Body::Status(encode(&gateway.upgrade()?.get_status()).into()),
+        let bodies = match timeout(STATUS_INTERVAL, token.changed()).await {
+            Ok(result) => {
+                vec![result.ok().map(|()| Body::SourceToken(*token.borrow_and_update()))?]
+            }
+            Err(_) => {
+                let gateway = gateway.upgrade()?;
+                let hop_stats = encode(&gateway.intake.get_hop_stats()).into();
+                vec![Body::Status(encode(&gateway.get_status()).into()), Body::HopStats(hop_stats)]
+            }
         };
-        Some((body, (gateway, token)))
+        Some((stream::iter(bodies), (gateway, token)))
     });
-    let bodies = stream::select(controls.boxed(), ReceiverStream::new(bundles));
+    let bodies = stream::select(controls.flatten().boxed(), ReceiverStream::new(bundles));
     bodies.map(|body| LinkRequest { body: Some(body) }).boxed()
 }
 

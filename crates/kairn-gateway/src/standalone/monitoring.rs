@@ -45,5 +45,6 @@ async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> Response {
     registry.register("cpu_seconds", "The process's processor time", cpu_seconds);
     registry.register("replies", "Answered commands", ConstCounter::new(status.reply_count));
     gateway.intake.metrics.lock().register_metrics(&mut registry);
+    gateway.intake.get_hop_stats().register_metrics(&mut registry);
     encode_metrics(&registry)
 }

@@ -50,6 +50,7 @@ pub(super) async fn check_readiness(
 pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Response, ApiError> {
     let node = state.get_node()?;
     let mut registry = node.context().metrics.create_registry();
+    node.get_hop_stats().register_metrics(&mut registry);
     let start_times = Family::<[(&str, String); 1], Gauge>::default();
     let probe = state.probe_network(&node).await;
     let is_ready = !state.padded_ids.is_scanning() && is_node_ready(&node, probe.identity).await;

@@ -5,7 +5,10 @@ use kairn_protocol::{
     BatchId, Command, HistoryEpochId, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection,
     RequestKey, SecretKey, SignedCommand, TradeAck, TradeGroup, limits::MAX_COMMAND_BYTES,
 };
-use tokio::sync::{OwnedRwLockReadGuard, oneshot};
+use tokio::{
+    sync::{OwnedRwLockReadGuard, oneshot},
+    time::Instant,
+};
 
 use super::{record::StoredCommand, submission::Waiter};
 use crate::{
@@ -141,6 +144,8 @@ pub(super) struct OpenCommand {
     pub is_inherited: bool,
     /// Whether this group had room for further trades.
     pub is_partial: bool,
+    /// When this process signed the group.
+    pub send_time: Option<Instant>,
     pub route: Route,
     /// Whether this group waits for room in the ledger, outside the windows.
     pub is_refused: bool,
@@ -162,6 +167,7 @@ impl OpenCommand {
             has_fixed_sequence: false,
             is_inherited: false,
             is_partial: false,
+            send_time: None,
             route: Route::Main,
             is_refused: false,
             trade_count: 0,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kairn_http::{Hop, HopStats};
 use kairn_protocol::{
     BatchId, Identity, Instruction, LogIndex, MemberId, NodeEpoch, Outcome, Receipt,
     RecordedCommand, Rejection, SignedCommand, TradeAck, TradeNumber, TradeRejection,
@@ -70,6 +71,7 @@ pub(crate) struct OutboxState {
     pub(super) windows: RateWindows,
     last_group_time: Option<Instant>,
     pub(super) group_tick: Option<kairn_api::Tick>,
+    pub hop_stats: HopStats,
     pub(super) sequences: Sequences,
     pub(super) applied_sequence: u64,
     /// The highest sequence of a [`Record::Confirmed`], or 0.
@@ -113,6 +115,7 @@ impl OutboxState {
             windows: RateWindows::default(),
             last_group_time: None,
             group_tick: None,
+            hop_stats: HopStats::default(),
             sequences: Sequences::new(next_sequence),
             applied_sequence: 0,
             confirmed_sequence: 0,
@@ -225,6 +228,8 @@ impl OutboxState {
                 break;
             }
             let is_partial = !self.queue.is_next_group_complete(max_count);
+            let queue_time = self.queue.start_time().map_or(Duration::ZERO, |time| now - time);
+            self.hop_stats.record_message(Hop::MemberQueue, queue_time, 1);
             let (chunk, sources) = self.queue.take_group(max_count);
             if let Some(chunk) = self.route_rows(chunk, now) {
                 self.send_group(chunk, Route::Main, is_partial);
@@ -248,7 +253,7 @@ impl OutboxState {
         );
         let mut open = self.create_command(payload, None);
         (open.trade_count, open.holds_conflicts) = (stored.trade_count, stored.holds_conflicts);
-        (open.route, open.is_partial) = (route, is_partial);
+        (open.route, open.is_partial, open.send_time) = (route, is_partial, Some(Instant::now()));
         open.record_index = Some(self.records.append(Record::Signed(open.stored.clone())));
         self.send_command(open);
     }
@@ -422,6 +427,9 @@ impl OutboxState {
         let Some(result) = to_final_result(outcome) else { return };
         let Some(mut open) = self.open.remove(&sequence) else { return };
         open.set_attempt(Attempt::Suspended, &mut self.effects);
+        if let Some(send_time) = open.send_time {
+            self.hop_stats.record_message(Hop::MemberRoundTrip, send_time.elapsed(), 1);
+        }
         if open.trade_count > 0 {
             self.windows.record_answer(open.trade_count, Instant::now());
             self.conflict_fence_count = 0;

@@ -3,15 +3,19 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
     Credit, EntryBytes, FairQueue, LaneId, NetworkProgress, Windows, compute_batch_allowance,
     compute_batch_limit,
 };
 use kairn_gateway::BundledCommand;
+use kairn_http::{Hop, HopStats};
 use kairn_protocol::GatewayId;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::Instant,
+};
 
 use crate::node::Node;
 
@@ -44,11 +48,27 @@ pub(crate) struct ProposalQueue {
 
 #[derive(Default)]
 struct Queues {
-    /// Each command has its number in the order of arrival.
-    trades: FairQueue<(u64, BundledCommand)>,
-    other: FairQueue<(u64, BundledCommand)>,
+    trades: FairQueue<QueuedCommand>,
+    other: FairQueue<QueuedCommand>,
     arrival_count: u64,
+    /// The bundles since the last entry.
+    bundle_count: u64,
     last_push: Option<Instant>,
+}
+
+struct QueuedCommand {
+    command: BundledCommand,
+    arrival_number: u64,
+    arrival_time: Instant,
+}
+
+/// An entry whose commit is awaited.
+struct ProposedEntry {
+    proposal: Proposal,
+    /// The result of [`Windows::record_proposal`].
+    sum: EntryBytes,
+    command_count: usize,
+    time: Instant,
 }
 
 impl Queues {
@@ -64,18 +84,21 @@ impl ProposalQueue {
         gateway: Option<GatewayId>,
         commands: impl IntoIterator<Item = BundledCommand>,
     ) {
-        let queues = &mut *self.queues.lock();
-        queues.last_push = Some(Instant::now());
+        let (queues, arrival_time) = (&mut *self.queues.lock(), Instant::now());
+        queues.last_push = Some(arrival_time);
+        queues.bundle_count += 1;
         let previous_bytes = queues.count_bytes();
         for item in commands {
             let (command, lane_id) = (&item.command, (item.command.signer, gateway));
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             // The longer the queue, the more retries arrive, and every replica would verify each.
-            if !queue.iter_items(lane_id).any(|(_, queued)| *queued == item) {
+            if !queue.iter_items(lane_id).any(|queued| queued.command == item) {
                 let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
                 queues.arrival_count += 1;
-                queue.push(lane_id, (queues.arrival_count, item), byte_count);
+                let arrival_number = queues.arrival_count;
+                let queued = QueuedCommand { command: item, arrival_number, arrival_time };
+                queue.push(lane_id, queued, byte_count);
             }
         }
         if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
@@ -104,7 +127,11 @@ impl ProposalQueue {
         }
     }
 
-    fn take_entry(&self, credit: Credit) -> (Vec<BundledCommand>, EntryBytes) {
+    fn take_entry(
+        &self,
+        credit: Credit,
+        stats: &mut HopStats,
+    ) -> (Vec<BundledCommand>, EntryBytes) {
         let (mut queues, mut commands) = (self.queues.lock(), Vec::new());
         let get_target = |is_allowed| if is_allowed { ENTRY_BYTES } else { 0 };
         let other = queues.other.take_items(get_target(credit.allows_other), &mut commands);
@@ -114,16 +141,45 @@ impl ProposalQueue {
             false => queues.trades.take_light_items(trade_bytes, &mut commands),
         };
         // In this order the entry repeats whole bundles, which makes its manifest short.
-        commands.sort_unstable_by_key(|(arrival_number, _)| *arrival_number);
-        (commands.into_iter().map(|(_, it)| it).collect(), EntryBytes { trades, other })
+        commands.sort_unstable_by_key(|it| it.arrival_number);
+        let now = Instant::now();
+        for queued in &commands {
+            stats.record_duration(Hop::LeaderQueue, now - queued.arrival_time, 1);
+        }
+        for _ in 0..std::mem::take(&mut queues.bundle_count) {
+            stats.count_message(Hop::LeaderQueue);
+        }
+        (commands.into_iter().map(|it| it.command).collect(), EntryBytes { trades, other })
     }
 }
 
 /// Proposes queued commands for as long as this replica leads.
 pub(super) async fn propose_commands(node: &Node) {
+    let (windows, (sender, receiver)) = (Mutex::default(), mpsc::unbounded_channel());
+    tokio::join!(biased; record_commits(node, &windows, receiver), propose_entries(node, &windows, sender));
+}
+
+async fn record_commits(
+    node: &Node,
+    windows: &Mutex<Windows>,
+    mut entries: mpsc::UnboundedReceiver<ProposedEntry>,
+) {
+    while let Some(ProposedEntry { proposal, sum, command_count, time }) = entries.recv().await {
+        let index = proposal.await.ok();
+        windows.lock().record_commit(index, sum);
+        if index.is_some() {
+            node.relay.hop_stats.lock().record_message(Hop::Commit, time.elapsed(), command_count);
+        }
+    }
+}
+
+async fn propose_entries(
+    node: &Node,
+    windows: &Mutex<Windows>,
+    entries: mpsc::UnboundedSender<ProposedEntry>,
+) {
     let (queue, start) = (&node.proposals, Instant::now());
     let interval = Duration::from_millis(node.config.tuning.proposal_interval_ms);
-    let (mut windows, mut proposals) = (Windows::default(), FuturesOrdered::new());
     let mut last_message = start;
     loop {
         queue.wait_for_bytes(1).await;
@@ -132,20 +188,17 @@ pub(super) async fn propose_commands(node: &Node) {
             let _ = tokio::time::timeout_at(deadline, queue.wait_for_bytes(ENTRY_BYTES)).await;
         }
         let gate = queue.gate.lock().await;
-        while let Some(Some((index, sum))) = proposals.next().now_or_never() {
-            windows.record_commit(index, sum);
-        }
         let progress = node.consensus.compute_network_progress();
         let queued_bytes = {
             let trades = &mut queue.queues.lock().trades;
             trades.max_saved_bytes = SAVED_BYTES_PER_CORE * node.core_count as u64;
             trades.count_bytes()
         };
-        let mut credit =
-            windows.compute_credit(&progress, queued_bytes, start.elapsed().as_millis() as u64);
+        let now_ms = start.elapsed().as_millis() as u64;
+        let mut credit = windows.lock().compute_credit(&progress, queued_bytes, now_ms);
         let is_window_full = !(credit.allows_trades && credit.allows_other);
-        limit_to_batch_room(&mut credit, node, &windows, &progress);
-        let (commands, bytes) = queue.take_entry(credit);
+        limit_to_batch_room(&mut credit, node, &windows.lock(), &progress);
+        let (commands, bytes) = queue.take_entry(credit, &mut node.relay.hop_stats.lock());
         if commands.is_empty() {
             drop(gate);
             if is_window_full && last_message.elapsed() >= REPORT_INTERVAL {
@@ -155,11 +208,12 @@ pub(super) async fn propose_commands(node: &Node) {
             tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
             continue;
         }
-        let sum = windows.record_proposal(bytes);
+        let sum = windows.lock().record_proposal(bytes);
         let proposal = node.consensus.propose(node.broadcast.encode_entry(&commands));
         drop(gate);
-        proposals.push_back(proposal.map(move |it| (it.ok(), sum)));
         last_message = Instant::now();
+        let command_count = commands.len();
+        let _ = entries.send(ProposedEntry { proposal, sum, command_count, time: last_message });
         let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;
     }
 }

@@ -210,6 +210,7 @@ fn register_storage(registry: &mut Registry, node: &Node) {
 fn register_recorded(registry: &mut Registry, node: &Node) {
     let Recorded { finality, free_disk_bytes } = node.metrics.recorded.lock().clone();
     node.intake.metrics.lock().register_metrics(registry);
+    crate::relay::get_hop_stats(node).register_metrics(registry);
     let help = "Per batch, from its scheduled close until this replica applied Settle";
     registry.register("finality_seconds", help, finality);
     let min_free_disk_bytes = Some(node.config.tuning.min_free_disk_bytes);

@@ -19,6 +19,7 @@ use kairn_gateway::{
     IntakeConditions,
     link::{GatewayDirectory, compute_topology_hash},
 };
+use kairn_http::HopStats;
 use kairn_ledger::Directory;
 use kairn_protocol::{
     GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey, TradeDate,
@@ -30,7 +31,7 @@ use tokio::{
     time::Instant,
 };
 
-use self::replies::Origins;
+use self::replies::PreparedOrigins;
 pub(crate) use self::{
     codec::ManifestCodec,
     forward::forward_own_commands,
@@ -53,10 +54,12 @@ pub(crate) struct Relay {
     pub expected_matches: Mutex<ExpectedMatches>,
     /// By member key.
     pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
-    /// Those of each entry's commands, from its preparation until `Settlement` has applied it.
-    origins: Mutex<BTreeMap<LogIndex, (Instant, Origins)>>,
+    /// Those of each entry's commands, from the end of its preparation until `Settlement` has applied it.
+    origins: Mutex<BTreeMap<LogIndex, PreparedOrigins>>,
     /// A moving average over the last few hundred entries.
     pub apply_latency: Mutex<Duration>,
+    /// The hops from the leader's queue to `Admission`.
+    pub hop_stats: Mutex<HopStats>,
     tick_origin: OnceLock<Instant>,
     /// Whether the leader commits entries, but does not answer on the connection that forwards commands.
     pub is_leader_unreachable: AtomicBool,
@@ -69,6 +72,8 @@ pub(crate) struct LinkHandle {
     pub is_source: bool,
     /// With the time of its arrival.
     pub status: Option<(GatewayStatus, Instant)>,
+    /// The gateway's totals as of its last status.
+    pub hop_stats: HopStats,
 }
 
 impl Relay {
@@ -93,6 +98,13 @@ impl Relay {
         };
         gateways.into_iter().map(|info| GatewayView { status: get_status(info.id), info }).collect()
     }
+}
+
+/// Returns the hops that this replica has measured, those of its embedded gateway included.
+pub(crate) fn get_hop_stats(node: &Node) -> HopStats {
+    let mut stats = node.intake.get_hop_stats();
+    stats.add_stats(&node.relay.hop_stats.lock());
+    stats
 }
 
 /// Returns `None` if `member_key` is not a valid key.

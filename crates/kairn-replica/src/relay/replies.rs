@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::CommandId;
 use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
+use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
     DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt, Signature,
@@ -17,9 +18,15 @@ use crate::node::Node;
 const LATENCY_ENTRY_COUNT: u32 = 256;
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(30);
 
-pub(super) type Origins = Arc<[Origin]>;
+/// The origins of one entry's commands, and when its preparation started and ended.
+#[derive(Clone)]
+pub(super) struct PreparedOrigins {
+    origins: Arc<[Origin]>,
+    start: Instant,
+    end: Instant,
+}
 
-pub(super) struct Origin {
+struct Origin {
     signature: Signature,
     payload_bytes: u64,
     /// The gateway that sent the command, and the key for which its reply is sealed.
@@ -39,10 +46,11 @@ pub(crate) fn prepare_payloads<'a>(
     node: &Node,
     payloads: impl Iterator<Item = (LogIndex, &'a [u8])>,
 ) -> Result<Vec<PreparedEntry>, DecodeError> {
-    let (mut entries, mut endorsements) = (Vec::new(), Vec::new());
+    let (mut entries, mut endorsements, mut origins) = (Vec::new(), Vec::new(), Vec::new());
+    let start = Instant::now();
     for (index, payload) in payloads {
         let decoded = decode_entry(payload)?;
-        record_origins(node, index, &decoded.0, &decoded.1);
+        origins.extend(list_origins(&decoded.0, &decoded.1).map(|it| (index, it)));
         entries.push(decoded.0);
         endorsements.push(decoded.1);
     }
@@ -53,24 +61,27 @@ pub(crate) fn prepare_payloads<'a>(
             .verify_authenticator(&command, &endorsement.authenticator)
             .then_some(key)
     };
-    Ok(prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key))
+    let prepared = prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key);
+    let (end, command_count) = (Instant::now(), origins.iter().map(|(_, it)| it.len()).sum());
+    if command_count > 0 {
+        node.relay.hop_stats.lock().record_message(Hop::Verification, end - start, command_count);
+    }
+    let origins = origins
+        .into_iter()
+        .map(|(index, origins)| (index, PreparedOrigins { origins, start, end }));
+    node.relay.origins.lock().extend(origins);
+    Ok(prepared)
 }
 
-fn record_origins(
-    node: &Node,
-    index: LogIndex,
-    entry: &Entry,
-    endorsements: &[Option<Endorsement>],
-) {
-    let Entry::Commands(commands) = entry else { return };
+fn list_origins(entry: &Entry, endorsements: &[Option<Endorsement>]) -> Option<Arc<[Origin]>> {
+    let Entry::Commands(commands) = entry else { return None };
     let mut endorsements = endorsements.iter();
     let origins = commands.iter().map(|command| {
         let endorsement = endorsements.next().and_then(Option::as_ref);
         let route = endorsement.map(|it| (it.gateway, it.member_key));
         Origin { signature: command.signature, payload_bytes: command.payload.len() as u64, route }
     });
-    let origins = origins.collect();
-    node.relay.origins.lock().insert(index, (Instant::now(), origins));
+    Some(origins.collect())
 }
 
 /// Returns the matches among the rows that `reply` answers, and refunds their share of the leader's queue.
@@ -100,11 +111,13 @@ pub(crate) fn deliver_replies(
         origins if is_last_stage => origins.remove(&index),
         origins => origins.get(&index).cloned(),
     };
-    let Some((preparation_time, origins)) = origins else { return };
+    let Some(PreparedOrigins { origins, start, end }) = origins else { return };
     if is_last_stage {
-        let sample = preparation_time.elapsed().min(MAX_LATENCY_SAMPLE);
+        let sample = start.elapsed().min(MAX_LATENCY_SAMPLE);
         let mut latency = node.relay.apply_latency.lock();
         *latency = (*latency * (LATENCY_ENTRY_COUNT - 1) + sample) / LATENCY_ENTRY_COUNT;
+    } else {
+        node.relay.hop_stats.lock().record_message(Hop::Admission, end.elapsed(), origins.len());
     }
     if replies.is_empty() {
         return;

@@ -12,6 +12,7 @@ use kairn_gateway::{
         proto::{Bundle, LinkRequest, LinkResponse, link_request::Body},
     },
 };
+use kairn_http::HopStats;
 use kairn_protocol::{GatewayId, Principal, decode, encode, limits::MAX_COMMAND_BYTES};
 use tokio::{
     sync::{mpsc, watch},
@@ -31,6 +32,7 @@ const MAX_QUEUED_ENTRIES: usize = 1024;
 /// A round trip to a gateway, and its verification of a bundle.
 const BUNDLE_LEAD_TIME: Duration = Duration::from_millis(5);
 const MAX_STATUS_BYTES: usize = 1024;
+const MAX_HOP_STATS_BYTES: usize = 4096;
 /// The most by which a gateway's copy of the conditions is out of date.
 const MAX_STATE_AGE_MS: u64 = 2_000;
 
@@ -54,7 +56,12 @@ pub(super) fn open_link(
 ) -> ResponseStream<LinkResponse> {
     let (node, key) = (access.node.clone(), access.key);
     let (sender, replies) = mpsc::channel(MAX_QUEUED_ENTRIES);
-    let handle = LinkHandle { replies: sender, is_source: false, status: None };
+    let handle = LinkHandle {
+        replies: sender,
+        is_source: false,
+        status: None,
+        hop_stats: HopStats::default(),
+    };
     node.relay.links.lock().insert(gateway, handle);
     let (token_sender, source_token) = watch::channel(0);
     let mut directory = node.relay.directory.subscribe();
@@ -100,6 +107,10 @@ fn handle_request(
         Some(Body::Status(status)) if status.len() <= MAX_STATUS_BYTES => {
             let status = decode(&status).ok().map(|status| (status, Instant::now()));
             node.relay.links.lock().entry(gateway).and_modify(|link| link.status = status);
+        }
+        Some(Body::HopStats(stats)) if stats.len() <= MAX_HOP_STATS_BYTES => {
+            let stats = decode(&stats).unwrap_or_default();
+            node.relay.links.lock().entry(gateway).and_modify(|link| link.hop_stats = stats);
         }
         _ => {}
     }
