@@ -63,6 +63,8 @@ pub enum MemberError {
     ForeignDataDirectory,
     #[error("cannot use data_directory: {0}")]
     Storage(Arc<StorageError>),
+    #[error("the API failed: {0}")]
+    Api(String),
     #[error("cannot write the next key: {0}")]
     KeyFile(String),
     #[error("{0}")]

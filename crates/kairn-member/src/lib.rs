@@ -16,6 +16,7 @@
 extern crate self as kairn_member;
 
 pub mod api;
+mod api_server;
 mod archive;
 mod books;
 mod commands;
@@ -49,6 +50,7 @@ mod role;
 mod signers;
 mod statement;
 
+pub use api_server::ApiServer;
 pub use books::{
     BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
     CurrentShortfalls, Movement, NetworkConditions, PartyInstructions, PendingTrade, RolledTrades,

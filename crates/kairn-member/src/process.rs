@@ -53,7 +53,7 @@ pub async fn run_member(
     );
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
-        api::serve_api(api, state.clone(), &environment).await
+        api::bind_api(api, state.clone(), &environment).await?.await
     };
     let key_files = RotationFiles::new(environment.file_system.clone(), &config.key_file, "next");
     let mut process = Process {

@@ -5,6 +5,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, bail};
 use tokio::time::Instant;
 
+use crate::timer::sleep_precisely;
+
+/// The wait for a tick counts as latency.
+const TICK_US: u64 = 500;
+/// Simulated time advances in whole milliseconds.
+const SIMULATED_TICK_US: u64 = 2000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Reads the wall clock once, so a later step of it does not distort an acknowledgement's latency.
@@ -66,12 +72,30 @@ impl RunClock {
         monotonic_us.max(if self.is_simulated { 0 } else { wall_clock.as_micros() as u64 })
     }
 
+    /// Returns the time from `anchor` to the run's `time_us`.
+    fn to_offset(self, time_us: u64) -> Duration {
+        let unix_time_us = time_us.saturating_add(self.start_time_ms * 1000);
+        Duration::from_micros(unix_time_us.saturating_sub(self.anchor_time_us))
+    }
+
     pub async fn sleep_until(&self, time_us: u64) {
-        let offset_us =
-            time_us.saturating_add(self.start_time_ms * 1000).saturating_sub(self.anchor_time_us);
-        let remaining = Duration::from_micros(offset_us).saturating_sub(self.anchor.elapsed());
+        let remaining = self.to_offset(time_us).saturating_sub(self.anchor.elapsed());
         if !remaining.is_zero() {
             tokio::time::sleep(remaining).await;
+        }
+    }
+
+    /// Returns the first tick at or after `time_us`. All members of a process submit at the same ticks,
+    /// so that one expiry of a timer serves many trades.
+    pub fn round_to_tick(&self, time_us: u64) -> u64 {
+        time_us.next_multiple_of(if self.is_simulated { SIMULATED_TICK_US } else { TICK_US })
+    }
+
+    /// Like [`Self::sleep_until`], but it is late by microseconds instead of a millisecond.
+    pub async fn sleep_until_tick(&self, time_us: u64) {
+        match self.anchor.into_std().checked_add(self.to_offset(time_us)) {
+            Some(deadline) if !self.is_simulated => sleep_precisely(deadline).await,
+            _ => self.sleep_until(time_us).await,
         }
     }
 }

@@ -49,6 +49,9 @@ pub struct Endpoint {
     pub environment: Environment,
     pub connector: Arc<dyn Connector>,
     pub data_directory: PathBuf,
+    /// A member's node serves its HTTP API on the first free port from this one on. Without it, the
+    /// member calls its node directly.
+    pub first_api_port: Option<u16>,
 }
 
 impl Endpoint {

@@ -14,17 +14,20 @@ mod files;
 pub mod floor;
 mod member;
 mod plan;
+mod ports;
 mod process;
 mod progress;
 mod random;
 mod record;
 mod report;
 mod run;
+mod settled_share;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod timer;
 mod workload;
 
-pub use check::{Check, Evidence, Guarantee, Verdict, check_records};
+pub use check::{Check, Evidence, ExpectedOutcomes, Guarantee, Verdict, check_records};
 pub use driver::{Host, Stop};
 pub use faults::{FaultKind, FaultRecord, FaultScope};
 pub use plan::{RunPlan, WorkloadPlan};
@@ -33,4 +36,8 @@ pub use progress::{Progress, ProgressSink};
 pub use record::{Exchange, Record, RecordFile, read_records};
 pub use report::{Percentiles, Report};
 pub use run::{AuditMode, Cluster, ReplicaMonitor, RunResult};
-pub use workload::{DEALER, Workload, WorkloadKind, WorkloadSpec};
+pub use settled_share::{SettledShare, SettledShares};
+pub use workload::{
+    DEALER, FollowUp, PlannedSubmission, ScheduledDeposits, Workload, WorkloadEvent, WorkloadKind,
+    WorkloadSpec,
+};

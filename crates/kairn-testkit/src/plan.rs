@@ -1,8 +1,7 @@
 //! What a run plays: a scenario's files or a generated workload, at some speed.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -15,7 +14,7 @@ use kairn_protocol::*;
 use kairn_scenario::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow};
 use serde::{Deserialize, Serialize};
 
-use crate::{Workload, WorkloadSpec};
+use crate::{DEALER, PlannedSubmission, Workload, WorkloadSpec};
 
 /// A generated workload ends exactly on a multiple of the batch interval. Its batches close this
 /// much later (at most a tenth of the interval), so that the last trades, which are still on their
@@ -46,6 +45,7 @@ enum TradeSource {
 }
 
 pub(crate) type TradeIterator = Box<dyn Iterator<Item = ScheduledTrade> + Send>;
+pub(crate) type SubmissionIterator = Box<dyn Iterator<Item = PlannedSubmission> + Send>;
 
 pub struct RunPlan {
     pub(crate) scenario: Scenario,
@@ -78,7 +78,7 @@ impl RunPlan {
         let workload = Workload::new(plan.workload.clone())?;
         let scenario = workload.build_scenario();
         let parameters = scenario.build_parameters(plan.is_readmission_enabled);
-        let duration_ms = plan.workload.batch_count * plan.workload.batch_interval_ms;
+        let duration_ms = plan.workload.get_load_period_us().end / 1000;
         let trades = TradeSource::Generated(workload);
         Ok(Self { scenario, parameters, trades, last_trade_time_ms: Some(duration_ms - 1) })
     }
@@ -142,6 +142,11 @@ impl RunPlan {
         interval_ms + offset_ms
     }
 
+    /// Returns the number of submissions of all members.
+    pub(crate) fn count_submissions(&self) -> u64 {
+        self.count_trades() * (1 + u64::from(self.is_two_sided()))
+    }
+
     /// Returns the last batch, drain included, of a run in which nothing is late.
     pub(crate) fn compute_last_batch(&self) -> BatchId {
         self.scenario.compute_last_batch(self.last_trade_time_ms)
@@ -196,15 +201,42 @@ impl RunPlan {
         self.compute_last_active_batch().0.saturating_mul(self.parameters.batch_interval_ms)
     }
 
+    /// Returns the run's times at which a scheduled submission counts in the latencies.
+    pub(crate) fn get_measured_period_us(&self) -> Range<u64> {
+        self.get_workload().map_or(0..u64::MAX, |workload| {
+            let Range { start, end } = workload.get_spec().get_load_period_us();
+            self.scale_time_us(start)..self.scale_time_us(end - 1) + 1
+        })
+    }
+
+    /// Returns the number of batches that precede the load, and count in no figure.
+    pub(crate) fn count_backlog_batches(&self) -> usize {
+        self.get_workload().map_or(0, |it| *it.get_spec().get_load_batches().start() as usize - 1)
+    }
+
+    /// Returns whether both parties submit each trade from their own records.
+    pub(crate) fn is_two_sided(&self) -> bool {
+        self.get_workload().is_some_and(Workload::is_two_sided)
+    }
+
+    /// Returns whether each member submits the trades that it receives.
     pub(crate) fn is_matched(&self) -> bool {
-        self.get_workload().is_some_and(|workload| workload.get_spec().is_matched)
+        self.get_workload().is_some_and(|it| it.get_spec().is_matched && !it.is_two_sided())
+    }
+
+    /// Returns whether `member` submits through its node's HTTP API, unless the run is simulated. A
+    /// scenario's members do not, because concurrent requests would reorder their rows.
+    pub(crate) fn uses_http(&self, member: MemberId) -> bool {
+        self.get_workload().is_some()
+            && (member == DEALER || member.0 % 10 == 1)
+            && self.get_probe_member() != Some(member)
     }
 
     /// Returns the command with which `member` lets every other member submit trades with it.
     pub(crate) fn build_agreements(&self, member: MemberId) -> Command {
         let mut command = self.scenario.build_agreements(member);
         if let Command::SetAgreements(agreements) = &mut command
-            && self.is_matched()
+            && (self.is_matched() || self.is_two_sided())
         {
             let limit = AgreementLimit::new(AgreementMode::Matched, None);
             agreements.iter_mut().for_each(|agreement| agreement.limit = limit);
@@ -227,35 +259,34 @@ impl RunPlan {
         self.get_workload().map_or(Some(policy), |workload| workload.get_funding_policy(member))
     }
 
-    /// Returns `submitter`'s valid trades in time order, with the scenario's times.
-    pub(crate) fn iter_trades(&self, submitter: MemberId) -> TradeIterator {
+    /// Returns `submitter`'s valid submissions in time order, with the scenario's times.
+    pub(crate) fn iter_submissions(&self, submitter: MemberId) -> SubmissionIterator {
         match &self.trades {
-            TradeSource::Generated(workload) => Box::new(workload.generate_trades(submitter)),
+            TradeSource::Generated(workload) => workload.generate_submissions(submitter),
             TradeSource::Files { by_submitter, .. } => {
                 let trades = Arc::clone(&by_submitter[submitter.to_index()]);
-                Box::new((0..trades.len()).map(move |index| trades[index]))
+                Box::new((0..trades.len()).map(move |index| trades[index].into()))
             }
         }
+    }
+
+    /// Returns the trades of [`Self::iter_submissions`].
+    pub(crate) fn iter_trades(&self, submitter: MemberId) -> TradeIterator {
+        Box::new(self.iter_submissions(submitter).map(|submission| submission.trade))
     }
 
     /// Returns all rows in the order of `trades.csv`, or of time for a generated workload.
     pub(crate) fn iter_rows(
         &self,
     ) -> Result<Box<dyn Iterator<Item = Result<TradeRecordRow, InputError>>>> {
-        if let TradeSource::Files { directory, .. } = &self.trades {
-            return Ok(Box::new(TradeReader::open(directory, &self.scenario)?));
-        }
-        let members = self.scenario.iter_member_ids();
-        let mut sources: Vec<_> = members.map(|id| self.iter_trades(id).peekable()).collect();
-        let mut next_times: BinaryHeap<_> = (sources.iter_mut().enumerate())
-            .filter_map(|(index, source)| Some(Reverse((source.peek()?.time_us, index))))
-            .collect();
-        Ok(Box::new(std::iter::from_fn(move || {
-            let Reverse((_, index)) = next_times.pop()?;
-            let trade = sources[index].next()?;
-            next_times.extend(sources[index].peek().map(|next| Reverse((next.time_us, index))));
-            Some(Ok(TradeRecordRow::Valid(trade)))
-        })))
+        Ok(match &self.trades {
+            TradeSource::Files { directory, .. } => {
+                Box::new(TradeReader::open(directory, &self.scenario)?)
+            }
+            TradeSource::Generated(workload) => {
+                Box::new(workload.merge_submissions().map(|it| Ok(TradeRecordRow::Valid(it.trade))))
+            }
+        })
     }
 }
 

@@ -5,7 +5,9 @@ use std::fmt;
 use kairn_protocol::{BatchId, BatchReport, BatchTimings};
 use serde::Serialize;
 
-use crate::{Evidence, FaultRecord, RunPlan, check::MemberSummary, member::AckTimeline};
+use crate::{
+    Evidence, FaultRecord, RunPlan, SettledShares, check::MemberSummary, member::AckTimeline,
+};
 
 /// The keys through `gateway_cpu_seconds` are a fixed contract of the scenario format.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -33,6 +35,8 @@ pub struct Report {
     pub cancelled: u64,
     /// The trades that settled in the batch that acknowledged them.
     pub settled_in_first_batch: u64,
+    /// Only for `market` and `gridlock`.
+    pub settled_share: Option<SettledShares>,
     /// The trades per second that a generated workload offered.
     pub offered_rate: Option<u64>,
     pub member_count: usize,
@@ -126,7 +130,9 @@ impl Report {
     pub(crate) fn split_members(&mut self, summaries: &[MemberSummary], plan: &RunPlan) {
         let duration_ms = plan.compute_load_duration_ms().max(1);
         let end_ms = duration_ms.saturating_add(plan.parameters.batch_interval_ms / 2);
-        let batches = summaries.iter().flat_map(|summary| &summary.batches);
+        let duration_ms = duration_ms - plan.get_measured_period_us().start / 1000;
+        let batches =
+            summaries.iter().flat_map(|it| it.batches.iter().skip(plan.count_backlog_batches()));
         let batches =
             batches.filter(|it| it.final_time_us.saturating_sub(it.finality_us) / 1000 <= end_ms);
         let accepted_count: u64 = batches.map(|batch| batch.acknowledged.count).sum();
@@ -134,7 +140,8 @@ impl Report {
         let mut summaries = Vec::from_iter(summaries);
         summaries.sort_by_cached_key(|summary| count_answers(summary));
         let demands = Vec::from_iter(summaries.iter().copied().map(count_answers));
-        let (light, heavy) = summaries.split_at(count_light_demands(&demands, accepted_count));
+        let capacity = accepted_count * (1 + u64::from(plan.is_two_sided()));
+        let (light, heavy) = summaries.split_at(count_light_demands(&demands, capacity));
         [self.light_members, self.heavy_members] = [light, heavy].map(MemberClass::from_summaries);
     }
 
@@ -143,11 +150,12 @@ impl Report {
         evidence: &Evidence,
         timings: &[BatchTimings],
         mut faults: Vec<FaultRecord>,
+        backlog_batch_count: usize,
     ) -> Self {
         let summaries = &evidence.summaries;
         let iter_views =
             |index: usize| summaries.iter().filter_map(move |summary| summary.batches.get(index));
-        let batch_indexes = 0..evidence.reports.len();
+        let batch_indexes = backlog_batch_count..evidence.reports.len();
         let accepted = evidence.sum_counts(|batch| batch.acknowledged.count);
         let settled = evidence.sum_counts(|batch| batch.bought.count);
         let cancelled = evidence.sum_counts(|batch| batch.cancelled_count);
@@ -209,6 +217,12 @@ impl fmt::Display for Report {
             formatter,
             "trades    {accepted} accepted, {settled} settled ({settled_in_first_batch} in their first batch), {pending} pending"
         )?;
+        if let Some(SettledShares { during_load, after_drain }) = self.settled_share {
+            writeln!(
+                formatter,
+                "settled   {during_load} during the load; {after_drain} in the end"
+            )?;
+        }
         writeln!(formatter, "rate      {:.0} settled per second", self.settled_per_second)?;
         writeln!(
             formatter,

@@ -9,7 +9,7 @@ use tracing_subscriber::EnvFilter;
 /// Applies unless `KAIRN_LOG` holds a filter. openraft logs every failed call to a lost peer.
 const DEFAULT_FILTER: &str = "warn,kairn=info,openraft=off,rustls_platform_verifier=off";
 /// The default of a command that prints its own progress, and runs hundreds of member nodes.
-const LOCAL_RUN_FILTER: &str = "warn,kairn=info,kairn_member=warn,openraft=off";
+const LOCAL_RUN_FILTER: &str = "warn,kairn=info,kairn_http=warn,kairn_member=warn,openraft=off";
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum LogFormat {

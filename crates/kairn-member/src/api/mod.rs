@@ -44,8 +44,8 @@ mod trades;
 pub mod types;
 
 pub use client::{ApiClient, ApiClientError};
+pub(crate) use server::bind_api;
 pub use server::build_openapi;
-pub(crate) use server::serve_api;
 pub(crate) use state::{ApiState, RotationReply};
 pub use trade_decoder::MAX_REQUEST_TRADES;
 

@@ -113,12 +113,16 @@ fn create_router(state: Arc<ApiState>, token: Token) -> Router {
         .fallback(async || ApiError::not_found("no such route; /openapi.json lists them"))
 }
 
-pub(crate) async fn serve_api(
+/// Starts to listen, and returns the future that serves the requests.
+pub(crate) async fn bind_api(
     config: &ApiConfig,
     state: Arc<ApiState>,
     environment: &Environment,
-) -> anyhow::Result<()> {
-    let _tracker = AbortOnDropHandle::new(tokio::spawn(track_problems(state.clone())));
-    let router = create_router(state, Token::load_or_create(&config.token_file, environment)?);
-    Server::bind(config, "api").await?.serve(router).await.context("the API failed")
+) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
+    let token = Token::load_or_create(&config.token_file, environment)?;
+    let server = Server::bind(config, "api").await?;
+    Ok(async move {
+        let _tracker = AbortOnDropHandle::new(tokio::spawn(track_problems(state.clone())));
+        server.serve(create_router(state, token)).await.context("the API failed")
+    })
 }

@@ -53,6 +53,9 @@ pub struct LostMembers {
     pub verdict: Verdict,
     /// Their trades of the plan that the network has not accepted.
     pub unsent_count: u64,
+    pub members: Vec<MemberId>,
+    /// The number of their submissions in the plan, by counterparty.
+    pub planned_counts: BTreeMap<MemberId, u64>,
     /// For each of their trades that rolled, whether it was still pending at the end of the run.
     pub rolled_trades: BTreeMap<TradeNumber, bool>,
 }
@@ -82,12 +85,19 @@ impl LostMembers {
         self.rolled_trades.extend(rolls.map(|(number, batch_id)| (number, batch_id >= last_batch)));
         // The replay has checked each trade's outcome and each balance, so the summary omits those.
         let batches = history.batches.into_iter().take(last_batch.to_index()).map(|it| it.summary);
-        let batches = Vec::from_iter(
-            batches.map(|it| BatchSummary { pending: it.acknowledged + it.received, ..it }),
-        );
+        let batches = Vec::from_iter(batches.map(|it| BatchSummary {
+            pending: it.acknowledged + it.received,
+            duplicates: it.received,
+            ..it
+        }));
         let accepted_count = batches.iter().map(|batch| batch.acknowledged.count).sum();
-        self.unsent_count +=
-            (plan.iter_trades(member).count() as u64).saturating_sub(accepted_count);
+        let mut submission_count = 0u64;
+        for trade in plan.iter_trades(member) {
+            submission_count += 1;
+            *self.planned_counts.entry(trade.terms.counterparty).or_default() += 1;
+        }
+        self.members.push(member);
+        self.unsent_count += submission_count.saturating_sub(accepted_count);
         MemberSummary {
             network_id,
             plan_digest: plan.compute_digest(),

@@ -3,6 +3,8 @@
 //! A digest is a sum of hashes, so "what the submitters had acknowledged is what their
 //! counterparties received" is an equation between two sums over members.
 
+use std::ops::RangeInclusive;
+
 use kairn_protocol::*;
 
 use super::{AssetDigest, BatchSummary, MemberSummary, SetDigest, Verdict, check};
@@ -16,12 +18,27 @@ pub struct Evidence {
     pub member_count: usize,
     /// The trades that must be accepted, if the plan determines that, and the fewest that must settle.
     pub expected_counts: (Option<u64>, u64),
+    /// Present if the drain removes every reason to roll but those that the plan counts.
+    pub expected_outcomes: Option<ExpectedOutcomes>,
     pub summaries: Vec<MemberSummary>,
     /// The auditor's view of each batch of the run, from batch 1.
     pub reports: Vec<BatchReport>,
     pub replicas: Vec<ReplicaId>,
     /// Each replica's own answer for each batch of the run.
     pub replica_views: Vec<(ReplicaId, BatchView)>,
+}
+
+/// How the trades of `market` or `gridlock` must end.
+#[derive(Clone, Debug)]
+pub struct ExpectedOutcomes {
+    /// Whether each member submits every trade that it receives.
+    pub is_two_sided: bool,
+    /// Each range is one value unless members were lost.
+    pub accepted_counts: RangeInclusive<u64>,
+    /// The trades that are never cured cannot settle, so this count leaves room for no other.
+    pub pending_counts: RangeInclusive<u64>,
+    /// A trade settles instead if its hold comes too late.
+    pub max_cancelled_count: u64,
 }
 
 impl Evidence {
@@ -61,7 +78,40 @@ impl Evidence {
             accepted == expected && settled >= min_settled,
             "{accepted} trades were accepted and {settled} settled, expected {expected} and at least {min_settled}"
         );
+        if let Some(expected) = &self.expected_outcomes {
+            self.check_outcomes(expected, accepted, settled, &mut verdict);
+        }
         verdict
+    }
+
+    fn check_outcomes(
+        &self,
+        expected: &ExpectedOutcomes,
+        accepted: u64,
+        settled: u64,
+        verdict: &mut Verdict,
+    ) {
+        for MemberSummary { member, batches, .. } in &self.summaries {
+            let index = batches.iter().position(|batch| batch.duplicates != batch.received);
+            check!(
+                verdict,
+                TradeDurability,
+                !expected.is_two_sided || index.is_none(),
+                "member {member} received other trades than it matched, in batch {}",
+                index.unwrap_or(0) + 1
+            );
+        }
+        let cancelled = self.sum_counts(|batch| batch.cancelled_count);
+        let pending = accepted.saturating_sub(settled + cancelled);
+        let is_expected = expected.accepted_counts.contains(&accepted)
+            && expected.pending_counts.contains(&pending)
+            && cancelled <= expected.max_cancelled_count;
+        check!(
+            verdict,
+            Liveness,
+            is_expected,
+            "{accepted} trades were accepted, {cancelled} cancelled and {pending} are pending, against {expected:?}"
+        );
     }
 
     /// Sums a count over all members and the batches of the run.

@@ -36,7 +36,11 @@ pub(crate) use self::{
     lost::{LostMember, LostMembers, describe_lost_members},
     verdict::check,
 };
-pub use self::{merge::Evidence, summary::*, verdict::*};
+pub use self::{
+    merge::{Evidence, ExpectedOutcomes},
+    summary::*,
+    verdict::*,
+};
 use self::{
     replay::MemberHistory,
     trade_index::{TradeIndex, TradeIndexBuilder},
@@ -51,6 +55,8 @@ pub(crate) struct Checker<'a> {
     suspensions: Vec<replay::Suspension>,
     /// The members whose records are missing or incomplete, if the caller allows that.
     lost_members: BTreeSet<MemberId>,
+    /// The trades whose sellers never get the securities, so that they outlast the drain.
+    pub uncured_count: u64,
     /// Of the batches that every stream holds, from batch 1.
     reports: Vec<BatchReport>,
     trades: TradeIndex,
@@ -108,6 +114,7 @@ impl<'a> Checker<'a> {
             reports,
             trades,
             lost_members: BTreeSet::new(),
+            uncured_count: 0,
             disputed_trades: Mutex::default(),
         })
     }

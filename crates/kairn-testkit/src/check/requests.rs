@@ -1,6 +1,9 @@
 //! Compares what was sent and answered with what the streams record.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use kairn_protocol::*;
 use rayon::prelude::*;
@@ -144,6 +147,7 @@ impl Checker<'_> {
     }
 
     pub(super) fn check_accepted_trades(&self, is_drained: bool, verdict: &mut Verdict) {
+        let pending_count = AtomicU64::new(0);
         verdict.merge_all(self.trades.shards.par_iter().map(|shard| {
             let mut verdict = Verdict::default();
             for accepted in shard {
@@ -161,7 +165,15 @@ impl Checker<'_> {
                 verdict.add_count("trades_pending", is_pending.into());
                 let parties = [accepted.buyer, accepted.seller];
                 if is_drained && !parties.iter().any(|party| self.lost_members.contains(party)) {
-                    check!(verdict, Liveness, !is_pending, "trade {number} is still pending");
+                    let is_expected =
+                        !is_pending || pending_count.fetch_add(1, Relaxed) < self.uncured_count;
+                    check!(
+                        verdict,
+                        Liveness,
+                        is_expected,
+                        "trade {number} is still pending, and so are {} others",
+                        self.uncured_count
+                    );
                 }
             }
             verdict

@@ -10,7 +10,7 @@ use crate::{
     record::compute_checksum,
 };
 
-pub const SUMMARY_FORMAT_VERSION: u32 = 2;
+pub const SUMMARY_FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberSummary {
@@ -40,6 +40,8 @@ pub struct BatchSummary {
     pub acknowledged: SetDigest,
     /// The counterparties' submissions with this batch's id.
     pub received: SetDigest,
+    /// The member's submissions that got `Duplicate` with this batch's id, hashed as `received` is.
+    pub duplicates: SetDigest,
     /// The trades with this batch's id that any statement settled.
     pub finalised: SetDigest,
     /// The trades with this batch's id that the books hold as unsettled at the end.

@@ -45,8 +45,8 @@ pub struct Answers {
     batches: Vec<BatchSummary>,
     accepted_numbers: NumberRanges,
     /// Rows that were submitted again and came back as duplicates, perhaps of themselves:
-    /// `(row index, hash, number)`.
-    ambiguous_rows: Vec<(usize, u64, TradeNumber)>,
+    /// `(row index, hashes as its own trade and as the counterparty's, number)`.
+    ambiguous_rows: Vec<(usize, [u64; 2], TradeNumber)>,
 }
 
 impl Answers {
@@ -54,6 +54,11 @@ impl Answers {
     fn record_acceptance(&mut self, hash: u64, number: TradeNumber) {
         get_batch(&mut self.batches, number.batch_id()).acknowledged.insert(hash);
         self.accepted_numbers.insert(number);
+    }
+
+    #[inline]
+    fn record_duplicate(&mut self, hash: u64, number: TradeNumber) {
+        get_batch(&mut self.batches, number.batch_id()).duplicates.insert(hash);
     }
 }
 
@@ -117,11 +122,16 @@ impl AckRecord {
                 continue;
             };
             let id_hash = hash_trade_id(trade.trade_date, &trade.trade_id);
-            let hash = hash_trade(id_hash, &trade.terms.to_trade(self.member, number), self.member);
+            let hash = |submitter| {
+                hash_trade(id_hash, &trade.terms.to_trade(self.member, number), submitter)
+            };
+            let parties = [self.member, trade.terms.counterparty];
             if ack == TradeAck::Accepted(number) {
-                answers.record_acceptance(hash, number);
+                answers.record_acceptance(hash(self.member), number);
             } else if is_resubmission {
-                answers.ambiguous_rows.push((row, hash, number));
+                answers.ambiguous_rows.push((row, parties.map(hash), number));
+            } else {
+                answers.record_duplicate(hash(trade.terms.counterparty), number);
             }
             answers.last_batch = answers.last_batch.max(number.batch_id());
             if row == first_row {
@@ -146,14 +156,18 @@ impl AckRecord {
         batches: &mut Vec<BatchSummary>,
         own_numbers: &NumberRanges,
     ) -> Vec<TradeAck> {
-        for (row, hash, number) in std::mem::take(&mut self.answers.ambiguous_rows) {
+        for (row, [hash, received_hash], number) in std::mem::take(&mut self.answers.ambiguous_rows)
+        {
             if own_numbers.contains(number) && !self.answers.accepted_numbers.contains(number) {
                 self.answers.record_acceptance(hash, number);
                 self.acks.iter_mut().for_each(|acks| acks[row] = TradeAck::Accepted(number));
+            } else {
+                self.answers.record_duplicate(received_hash, number);
             }
         }
         for (batch_id, batch) in (1..).map(BatchId).zip(&self.answers.batches) {
-            get_batch(batches, batch_id).acknowledged = batch.acknowledged;
+            let summary = get_batch(batches, batch_id);
+            (summary.acknowledged, summary.duplicates) = (batch.acknowledged, batch.duplicates);
         }
         self.acks.unwrap_or_default()
     }

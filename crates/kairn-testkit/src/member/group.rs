@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Member, RESTART_TIMEOUT, load::LoadCounters};
 use crate::{
-    Progress, RunPlan,
+    Progress, RunPlan, Workload,
     check::MemberSummary,
     clock::{Poller, RunClock},
     run::RunOptions,
@@ -117,7 +117,7 @@ impl MemberGroup {
             JoinSet::from_iter(matchers.map(async |member| member.match_trades().await));
         let mut run = std::pin::pin!(run);
         let has_all_members = self.members.len() == self.plan.scenario.members.len();
-        let trade_count = has_all_members.then(|| self.plan.count_trades());
+        let trade_count = has_all_members.then(|| self.plan.count_submissions());
         let mut reported_count = 0;
         let mut stall_time = Duration::ZERO;
         loop {
@@ -173,12 +173,13 @@ impl MemberGroup {
     }
 
     /// Waits for the end of a generated workload, after this group's own trades, and returns its
-    /// last batch: the first that leaves nothing unsettled, or else the last of the drain.
+    /// last batch: the first that leaves nothing that can settle, or else the last of the drain.
     ///
     /// Groups on other machines decide from the same counts, so each covers every batch that has a
     /// new trade, without any message between them.
     pub async fn wait_for_workload_end(&self, client: &Client) -> Result<BatchId> {
-        let trade_count = self.plan.count_trades();
+        let uncured_count = self.plan.get_workload().map_or(0, Workload::count_uncured_trades);
+        let trade_count = self.plan.count_trades() - uncured_count;
         let drain_batches = self.plan.scenario.settings.drain_batches;
         let mut last_batch = self.plan.compute_last_batch();
         let mut accepted_count = 0;

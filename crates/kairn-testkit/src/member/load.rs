@@ -3,21 +3,31 @@
 use std::{
     collections::VecDeque,
     iter::Peekable,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context, Result, bail};
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream::FuturesOrdered};
 use kairn_member::{MemberError, MemberNode, NewTrade};
 use kairn_protocol::{Command, Receipt, TradeAck, TradeGroup};
 use kairn_scenario::ScheduledTrade;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::Member;
-use crate::{Exchange, clock::RunClock};
+use super::{Member, http::HttpSubmitter, instructions::InstructedTrade};
+use crate::{Exchange, FollowUp, PlannedSubmission, clock::RunClock, plan::SubmissionIterator};
 
-/// All members wake on multiples of this, so that one timer expiry serves many trades. The wait
-/// for the tick counts as latency.
-const TICK_US: u64 = 2000;
+/// Each unanswered HTTP request needs a connection, and a node takes 512.
+const MAX_HTTP_REQUESTS: usize = 500;
+/// So that a stall does not exhaust the connections, the gap between two requests is at least the age
+/// of the oldest unanswered one, divided by this. A stall of a minute then takes about 450.
+const HTTP_GAP_DIVISOR: u64 = 48;
+/// Of that gap. Rounding up to a tick adds as much on average.
+const HTTP_GAP_SLACK_US: u64 = 250;
 /// Bounds the work between two awaits of a member that has fallen behind.
 const MAX_SUBMISSION_TRADES: usize = 4096;
 
@@ -38,25 +48,28 @@ pub struct LoadCounters {
 impl Member {
     /// Submits the plan's trades in an open loop: on schedule, whatever has been answered so far.
     pub(super) async fn play_trades(&self, clock: RunClock, counters: &LoadCounters) -> Result<()> {
-        let scale_time = |it: ScheduledTrade| ScheduledTrade {
-            time_us: self.plan.scale_time_us(it.time_us),
-            ..it
-        };
-        let trades = self.plan.iter_trades(self.id).map(scale_time).peekable();
+        let (instructed_trades, receiver) = mpsc::unbounded_channel();
         let mut load = OpenLoop {
             member: self,
-            trades,
+            submissions: self.plan.iter_submissions(self.id).peekable(),
             clock,
             counters,
+            measured_period_us: self.plan.get_measured_period_us(),
+            instructed_trades,
             unanswered: VecDeque::new(),
             unanswered_count: 0,
         };
-        loop {
-            let incarnation = self.wait_for_incarnation().await;
-            if let Some(result) = incarnation.call_node(|node| load.drive_node(node)).await {
-                return result.with_context(|| format!("member {} cannot submit", self.id));
+        let submit_trades = async move {
+            loop {
+                let incarnation = self.wait_for_incarnation().await;
+                let call =
+                    incarnation.call_node(|node| load.drive_node(node, incarnation.http.get()));
+                if let Some(result) = call.await {
+                    return result.with_context(|| format!("member {} cannot submit", self.id));
+                }
             }
-        }
+        };
+        futures::try_join!(submit_trades, self.instruct_trades(receiver, clock)).map(drop)
     }
 
     #[inline]
@@ -130,41 +143,93 @@ impl Member {
     }
 }
 
-struct OpenLoop<'a, Trades: Iterator> {
+/// Trades that are submitted together.
+struct Request {
+    /// In time order, with the run's times.
+    trades: Arc<[ScheduledTrade]>,
+    /// Each with the index of its trade, and that trade's time in the plan.
+    follow_ups: Vec<(usize, u64, FollowUp)>,
+    send_time_us: u64,
+}
+
+struct Answer {
+    acks: Vec<TradeAck>,
+    /// Of its arrival, which can precede that of an earlier request's answer.
+    time_us: u64,
+    is_resubmission: bool,
+}
+
+struct OpenLoop<'a> {
     member: &'a Member,
-    trades: Peekable<Trades>,
+    submissions: Peekable<SubmissionIterator>,
     clock: RunClock,
     counters: &'a LoadCounters,
-    /// The submissions without an answer, oldest first.
-    unanswered: VecDeque<Vec<ScheduledTrade>>,
+    measured_period_us: Range<u64>,
+    instructed_trades: mpsc::UnboundedSender<InstructedTrade>,
+    /// The requests without an answer, oldest first.
+    unanswered: VecDeque<Request>,
     unanswered_count: usize,
 }
 
-impl<Trades: Iterator<Item = ScheduledTrade>> OpenLoop<'_, Trades> {
+impl OpenLoop<'_> {
     /// Is cancel-safe: a later call first submits again whatever had no answer.
-    async fn drive_node(&mut self, node: MemberNode) -> Result<(), MemberError> {
+    async fn drive_node(
+        &mut self,
+        node: MemberNode,
+        http: Option<&Arc<HttpSubmitter>>,
+    ) -> Result<(), MemberError> {
         let (mut answers, clock) = (FuturesOrdered::new(), self.clock);
         let mut resubmission_count = self.unanswered.len();
         loop {
-            while let Some(trades) = self.unanswered.get(answers.len()) {
-                let trades = trades.iter().map(|trade| self.member.to_new_trade(trade)).collect();
-                answers.push_back(node.submit_trades(trades).await?.wait_for_acks());
+            while let Some(Request { trades, .. }) = self.unanswered.get(answers.len()) {
+                let answer = match http {
+                    Some(http) => {
+                        let (http, trades) = (http.clone(), trades.clone());
+                        // A task of its own, so that a busy member's JSON can use several cores.
+                        let task = tokio::spawn(async move { http.submit_trades(&trades).await });
+                        let answer = AbortOnDropHandle::new(task).map(|result| result?);
+                        answer.map_err(|error| MemberError::Api(format!("{error:#}"))).left_future()
+                    }
+                    None => {
+                        let trades = trades.iter().map(|it| self.member.to_new_trade(it)).collect();
+                        let acks = node.submit_trades(trades).await?.wait_for_acks();
+                        acks.map_ok(|acks| (acks, false)).right_future()
+                    }
+                };
+                answers.push_back(answer.map_ok(move |(acks, is_resubmission)| Answer {
+                    acks,
+                    time_us: clock.get_time_us(),
+                    is_resubmission,
+                }));
             }
-            let next_tick_us = self.trades.peek().map(|it| it.time_us.next_multiple_of(TICK_US));
-            let next_tick_us = next_tick_us.filter(|_| self.has_capacity());
+            let next_tick_us = self.find_next_tick_us(http.is_some());
             tokio::select! {
                 biased;
-                Some(acks) = answers.next() => {
-                    self.record_answer(acks?, resubmission_count > 0);
+                Some(answer) = answers.next() => {
+                    self.record_answer(answer?, resubmission_count > 0);
                     resubmission_count = resubmission_count.saturating_sub(1);
                 }
-                () = clock.sleep_until(next_tick_us.unwrap_or(0)), if next_tick_us.is_some() => {
+                () = clock.sleep_until_tick(next_tick_us.unwrap_or(0)), if next_tick_us.is_some() => {
                     self.queue_due_trades(clock.get_time_us().max(next_tick_us.unwrap_or(0)));
                     tokio::task::consume_budget().await;
                 }
                 else => return Ok(()),
             }
         }
+    }
+
+    /// Returns `None` if no trade is left, or the next request must wait for an answer.
+    fn find_next_tick_us(&mut self, uses_http: bool) -> Option<u64> {
+        let mut time_us = self.member.plan.scale_time_us(self.submissions.peek()?.trade.time_us);
+        if uses_http
+            && let Some((oldest, newest)) = self.unanswered.front().zip(self.unanswered.back())
+            && newest.trades.len() < MAX_SUBMISSION_TRADES
+        {
+            let gap_us = (newest.send_time_us - oldest.send_time_us) / HTTP_GAP_DIVISOR;
+            time_us = time_us.max(newest.send_time_us + gap_us.saturating_sub(HTTP_GAP_SLACK_US));
+        }
+        let has_connection = !uses_http || self.unanswered.len() < MAX_HTTP_REQUESTS;
+        (has_connection && self.has_capacity()).then(|| self.clock.round_to_tick(time_us))
     }
 
     fn has_capacity(&self) -> bool {
@@ -174,28 +239,49 @@ impl<Trades: Iterator<Item = ScheduledTrade>> OpenLoop<'_, Trades> {
     }
 
     fn queue_due_trades(&mut self, time_us: u64) {
-        let due = std::iter::from_fn(|| self.trades.next_if(|trade| trade.time_us <= time_us));
-        let trades: Vec<_> = due.take(MAX_SUBMISSION_TRADES).collect();
+        let (plan, mut trades, mut follow_ups) = (&self.member.plan, Vec::new(), Vec::new());
+        let is_due = |it: &PlannedSubmission| plan.scale_time_us(it.trade.time_us) <= time_us;
+        while trades.len() < MAX_SUBMISSION_TRADES
+            && let Some(PlannedSubmission { trade, follow_up }) = self.submissions.next_if(is_due)
+        {
+            follow_ups.extend(follow_up.map(|it| (trades.len(), trade.time_us, it)));
+            trades.push(ScheduledTrade { time_us: plan.scale_time_us(trade.time_us), ..trade });
+        }
         self.counters.submitted_count.fetch_add(trades.len() as u64, Relaxed);
         self.unanswered_count += trades.len();
-        self.unanswered.push_back(trades);
+        self.unanswered.push_back(Request {
+            trades: trades.into(),
+            follow_ups,
+            send_time_us: time_us,
+        });
     }
 
-    fn record_answer(&mut self, acks: Vec<TradeAck>, is_resubmission: bool) {
-        let trades = self.unanswered.pop_front().expect("each answer has a submission");
+    fn record_answer(&mut self, answer: Answer, follows_crash: bool) {
+        let Answer { acks, time_us, is_resubmission } = answer;
+        let Request { trades, follow_ups, .. } =
+            self.unanswered.pop_front().expect("each answer has a request");
         self.unanswered_count -= trades.len();
         assert_eq!(acks.len(), trades.len(), "each trade must get one answer");
-        let (time_us, scheduled_us) = (self.clock.get_time_us(), trades[0].time_us);
         self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);
-        self.counters.max_ack_us.fetch_max(time_us.saturating_sub(scheduled_us), Relaxed);
+        for (index, submission_time_us, follow_up) in follow_ups {
+            if let TradeAck::Accepted(number) | TradeAck::Duplicate(number) = acks[index] {
+                let trade = InstructedTrade { number, submission_time_us, follow_up };
+                // The receiver ends early only together with this loop.
+                let _ = self.instructed_trades.send(trade);
+            }
+        }
         let new_trades = trades.iter().map(|trade| self.member.to_new_trade(trade));
         let mut record = self.member.ack_record.lock();
-        record.record_latencies(&trades, time_us);
-        record.record_acks(new_trades.clone(), &acks, is_resubmission);
-        self.member.record_trades(
-            self.clock.get_start_time_ms() * 1000 + scheduled_us,
-            new_trades,
-            acks,
-        );
+        let [start, end] = [self.measured_period_us.start, self.measured_period_us.end]
+            .map(|time_us| trades.partition_point(|trade| trade.time_us < time_us));
+        if start < end {
+            self.counters
+                .max_ack_us
+                .fetch_max(time_us.saturating_sub(trades[start].time_us), Relaxed);
+            record.record_latencies(&trades[start..end], time_us);
+        }
+        record.record_acks(new_trades.clone(), &acks, is_resubmission || follows_crash);
+        let start_us = self.clock.get_start_time_ms() * 1000 + trades[0].time_us;
+        self.member.record_trades(start_us, new_trades, acks);
     }
 }

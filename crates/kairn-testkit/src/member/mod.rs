@@ -2,12 +2,17 @@
 
 mod ack_record;
 mod group;
+mod http;
+mod instructions;
 mod load;
 mod matching;
 mod stream_record;
 mod timeline;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 pub use ack_record::AckRecord;
 use anyhow::{Context, Result};
@@ -16,6 +21,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 pub use group::{MemberGroup, Overloaded};
+use http::{HttpSubmitter, build_api_config};
 use kairn_client::Client;
 use kairn_member::{FundingPolicy, FundingRule, MemberError, MemberNode, NodeConfig, NodeOptions};
 use kairn_platform::Threading;
@@ -48,6 +54,8 @@ type UnmatchedTrades = Mutex<Vec<(TradeNumber, kairn_member::NewTrade)>>;
 #[derive(Clone)]
 pub struct Incarnation {
     pub node: Shared<BoxFuture<'static, Result<MemberNode, MemberError>>>,
+    /// Set before `node` is ready, if the member submits through the node's API.
+    http: Arc<OnceLock<Arc<HttpSubmitter>>>,
     crash: CancellationToken,
 }
 
@@ -152,8 +160,14 @@ impl Member {
     }
 
     /// Starts a node on the machine of `endpoint`, without waiting for it.
-    pub fn spawn_node(&self, endpoint: Endpoint, is_standby: bool) -> Incarnation {
-        let Endpoint { network, key, environment, connector, data_directory } = endpoint;
+    pub fn spawn_node(&self, endpoint: Endpoint, is_standby: bool) -> Result<Incarnation> {
+        let Endpoint { network, key, environment, connector, data_directory, first_api_port } =
+            endpoint;
+        let first_api_port = first_api_port.filter(|_| self.plan.uses_http(self.id));
+        let api = first_api_port.map(|port| build_api_config(port, &data_directory)).transpose()?;
+        let (plan, trade_date, http) =
+            (self.plan.clone(), self.get_trade_date(), Arc::new(OnceLock::new()));
+        let submitter = http.clone();
         let (funding, funding_rule) = self.build_funding();
         let config = NodeConfig { network, data_directory, funding, funding_rule };
         // A scenario's conflicting row must change nothing.
@@ -164,15 +178,22 @@ impl Member {
         let poller = Poller::new("the node starts", RESTART_TIMEOUT);
         let task = tokio::spawn(async move {
             loop {
-                let start = MemberNode::start_with_options(
-                    config.clone(),
-                    NodeOptions { is_standby, holds_conflicts },
+                let start = MemberNode::start_with_api(
+                    (config.clone(), NodeOptions { is_standby, holds_conflicts }),
                     key.clone(),
                     environment.clone(),
                     connector.clone(),
                     Some(observer.clone()),
+                    api.as_ref(),
                 );
-                let result = start.await;
+                let result = start.await.and_then(|(node, server)| {
+                    if let Some((server, api)) = server.zip(api.as_ref()) {
+                        let http = HttpSubmitter::new(server, api, plan.clone(), trade_date);
+                        let http = http.map_err(|error| MemberError::Api(format!("{error:#}")))?;
+                        submitter.get_or_init(|| Arc::new(http));
+                    }
+                    Ok(node)
+                });
                 if let Ok(node) = &result
                     && needs_promotion
                     && let Err(MemberError::Stopped) = node.promote().await
@@ -187,7 +208,7 @@ impl Member {
             }
         });
         let node = AbortOnDropHandle::new(task).map(|it| it.unwrap_or(Err(MemberError::Stopped)));
-        Incarnation { node: node.boxed().shared(), crash: CancellationToken::new() }
+        Ok(Incarnation { node: node.boxed().shared(), http, crash: CancellationToken::new() })
     }
 
     /// Makes the back office use `next`, and repeat its unanswered requests there. Dropping the
@@ -199,7 +220,7 @@ impl Member {
 
     /// Starts the node of the member's first machine.
     pub fn start_node(&self) -> Result<()> {
-        self.replace_node(Some(self.spawn_node(self.endpoint.clone(), false)));
+        self.replace_node(Some(self.spawn_node(self.endpoint.clone(), false)?));
         Ok(())
     }
 
@@ -242,7 +263,7 @@ impl Member {
     /// Returns only if a node stops for another reason than an injected fault.
     async fn wait_for_failure(&self) -> anyhow::Error {
         loop {
-            let Incarnation { node, crash } = self.wait_for_incarnation().await;
+            let Incarnation { node, crash, .. } = self.wait_for_incarnation().await;
             let stop = crash.run_until_cancelled(async {
                 let Err::<std::convert::Infallible, _>(error) =
                     async { Err(node.await?.wait_for_failure().await) }.await;

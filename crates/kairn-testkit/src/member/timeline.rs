@@ -60,11 +60,11 @@ pub struct AckTimeline {
 }
 
 impl AckTimeline {
-    /// Records trades that waited from `scheduled_ms` to `ack_ms`. Calls are in time order.
+    /// Records trades that waited from `scheduled_ms` to `ack_ms`. Calls are in order of `scheduled_ms`.
     pub fn record_wait(&mut self, scheduled_ms: u64, ack_ms: u64) {
         (scheduled_ms.max(self.last_ack_ms)..ack_ms).for_each(|time| self.waiting.insert(time));
         self.acknowledged.insert(ack_ms);
-        self.last_ack_ms = ack_ms;
+        self.last_ack_ms = self.last_ack_ms.max(ack_ms);
     }
 
     pub fn merge(&mut self, other: &Self) {

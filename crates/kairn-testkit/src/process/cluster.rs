@@ -18,12 +18,12 @@ use super::{
     CoreAssignment, NetworkLayout, NodeProcess,
     create::write_gateway,
     layout::{load_endpoint, load_member_endpoint},
-    ports,
 };
 use crate::{
     RunPlan,
     clock::RunClock,
     driver::*,
+    ports,
     record::{Recorder, Sink},
     run::{Admissions, Authorities},
 };
@@ -35,6 +35,8 @@ pub struct LocalCluster {
     pub layout: NetworkLayout,
     /// The processes that must be running.
     pub processes: RefCell<BTreeMap<Host, NodeProcess>>,
+    /// The members' APIs and further gateways take the free ports from this one on.
+    pub first_port: u16,
     executable: PathBuf,
     cores: CoreAssignment,
     bics: Vec<String>,
@@ -50,7 +52,14 @@ impl LocalCluster {
     ) -> Self {
         let bics = plan.scenario.members.iter().map(|member| member.bic.clone()).collect();
         let (layout, executable) = (layout.clone(), executable.to_owned());
-        Self { layout, processes: RefCell::default(), executable, cores, bics }
+        Self {
+            layout,
+            processes: RefCell::default(),
+            first_port: ports::choose_first_port(),
+            executable,
+            cores,
+            bics,
+        }
     }
 
     /// Starts and returns each replica of `network.toml` that has a directory in the layout.
@@ -117,6 +126,7 @@ impl Driver for LocalCluster {
             Host::Member(member, index) => {
                 let directory = self.layout.get_member_directory(&self.bics[member.to_index()]);
                 let mut endpoint = load_member_endpoint(&directory)?;
+                endpoint.first_api_port = Some(self.first_port);
                 if index > 0 {
                     endpoint.data_directory.add_extension(index.to_string());
                 }
@@ -132,7 +142,7 @@ impl Driver for LocalCluster {
     }
 
     fn create_gateway(&self, gateway: GatewayId) -> Result<GatewayInfo> {
-        let address = ports::find_free_addresses(ports::choose_first_port(), 1)?[0].to_string();
+        let address = ports::find_free_addresses(self.first_port, 1)?[0].to_string();
         write_gateway(&self.layout, &self.layout.load_network()?, gateway, &address, &address)
     }
 

@@ -14,9 +14,9 @@ use kairn_replica::{ConsoleConfig, FaultInjection, Faults, ReplicaConfig};
 use kairn_scenario::ScenarioMember;
 use rayon::prelude::*;
 
-use super::{layout::*, ports};
+use super::layout::*;
 use crate::{
-    LocalRunOptions, RunPlan, WorkloadPlan, clock::get_unix_time, driver::*, run::Admissions,
+    LocalRunOptions, RunPlan, WorkloadPlan, clock::get_unix_time, driver::*, ports, run::Admissions,
 };
 
 const DEFAULT_REPLICA_PORT: u16 = 7400;
@@ -97,12 +97,8 @@ impl Topology {
     }
 
     pub(crate) fn for_local_run(options: &LocalRunOptions) -> Result<Self> {
-        let mut topology = Self::on_loopback(
-            options.replica_count,
-            options.gateway_count,
-            0,
-            ports::choose_first_port(),
-        )?;
+        let mut topology =
+            Self::on_loopback(options.replica_count, options.gateway_count, 0, options.first_port)?;
         topology.console_addresses.truncate(options.has_console.into());
         Ok(if options.faults.is_empty() { topology } else { topology.with_fault_injection() })
     }

@@ -26,7 +26,7 @@ use crate::{
     member::{Member, MemberGroup},
     record::{Exchange, Recorder, Sink},
     run::*,
-    workload::Actions,
+    workload::{Actions, play_deposits},
 };
 
 /// How often a member asks whether it is admitted, or the schedule is set.
@@ -99,20 +99,27 @@ pub async fn provision_network(
     Ok(authorities.start_schedule(plan, START_DELAY).await?.get_start_time_ms())
 }
 
-/// Refills the low balances of the mixed workload after its load, and records those deposits.
+/// Sends and records the issuers' deposits: those of `market` and `gridlock` throughout the run, or
+/// those that refill the low balances of the mixed workload after its load.
 pub async fn drain_run(
     layout: &NetworkLayout,
     plan: &RunPlan,
     output_directory: &Path,
 ) -> Result<()> {
-    let workload = plan.get_workload().filter(|_| plan.is_mixed());
-    let workload = workload.context("only the mixed workload needs a drain")?;
+    let workload = plan.get_workload().filter(|it| plan.is_mixed() || it.has_deposits());
+    let workload =
+        workload.context("only the workloads market, gridlock and mixed need a drain")?;
     let file = create_record_file(output_directory, "drain")?;
     let recorder = Recorder::from_system_clock(Sink::File(file.clone()));
     let cluster = LocalCluster::new(Path::new(""), layout, plan, Default::default());
-    let authorities = Authorities::new(&cluster, recorder)?;
+    let authorities = Authorities::new(&cluster, recorder.clone())?;
     let auditor = layout.create_monitor(Sink::Discard)?.client;
-    workload.drain_remote_members(plan, &authorities, &auditor).await?;
+    if plan.is_mixed() {
+        workload.drain_remote_members(plan, &authorities, &auditor).await?;
+    } else {
+        let start_time_ms = wait_for_first_close(&auditor).await? - plan.compute_first_close_ms();
+        play_deposits(plan, &authorities, recorder.clock.with_start_time(start_time_ms)).await?;
+    }
     file.close()
 }
 

@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_api::{NetworkConfig, TlsConnector, load_key, load_secret};
 use kairn_client::Client;
-use kairn_member::MemberConfig;
+use kairn_member::{ApiConfig, MemberConfig};
 use kairn_platform::Environment;
 use kairn_protocol::{GatewayId, MemberId, ReplicaId};
 use kairn_replica::ReplicaConfig;
@@ -137,6 +137,9 @@ pub(super) fn load_member_endpoint(directory: &Path) -> Result<Endpoint> {
     let config = MemberConfig::load(&directory.join(MEMBER_CONFIG_FILE))?;
     let mut endpoint =
         build_endpoint([config.network_file, config.key_file, config.data_directory])?;
+    let api_address =
+        config.api.map_or_else(ApiConfig::get_default_address, |it| it.listen_address);
+    endpoint.first_api_port = Some(api_address.port());
     endpoint.environment.disk_permits = Some(MEMBER_DISK_PERMITS.clone());
     Ok(endpoint)
 }
@@ -150,5 +153,6 @@ fn build_endpoint([network_file, key_file, data_directory]: [PathBuf; 3]) -> Res
         environment: Environment::from_system(),
         connector,
         data_directory,
+        first_api_port: None,
     })
 }

@@ -14,6 +14,8 @@ pub struct LocalRunOptions {
     pub executable: PathBuf,
     pub replica_count: usize,
     pub gateway_count: usize,
+    /// The nodes and the members' APIs take the free loopback ports from this one on.
+    pub first_port: u16,
     pub cores_per_replica: Option<usize>,
     pub faults: Vec<FaultKind>,
     pub fault_seed: u64,
@@ -68,7 +70,8 @@ async fn run_cluster(
         ..RunOptions::new(options.progress.clone())
     };
     let RunResult { mut report, timings, acks, .. } = {
-        let driver = LocalCluster::new(&options.executable, &layout, &plan, cores);
+        let mut driver = LocalCluster::new(&options.executable, &layout, &plan, cores);
+        driver.first_port = options.first_port;
         let cluster = Cluster::new(&driver, plan.clone(), run_options)?;
         let faults = async {
             if let Some(url) = layout.find_console_url(ReplicaId(1)) {
@@ -153,6 +156,7 @@ impl LocalRunOptions {
             executable,
             replica_count: 5,
             gateway_count: 0,
+            first_port: crate::ports::choose_first_port(),
             cores_per_replica: None,
             faults: Vec::new(),
             fault_seed: 0,

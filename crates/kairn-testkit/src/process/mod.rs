@@ -11,7 +11,6 @@ mod history;
 mod layout;
 mod local;
 mod node_process;
-mod ports;
 mod search;
 mod test_network;
 mod verify;

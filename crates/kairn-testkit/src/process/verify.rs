@@ -81,8 +81,9 @@ pub async fn verify_run(
     limits: LossLimits,
 ) -> Result<Verdict> {
     let files = find_files(record_directory, RECORD_PREFIX, RECORD_SUFFIX)?;
-    let kind = plan.get_workload().context("the plan is not a generated workload")?.get_spec().kind;
-    let is_drained = match kind {
+    let workload = plan.get_workload().context("the plan is not a generated workload")?;
+    let uncured_count = workload.count_uncured_trades();
+    let is_drained = match workload.get_spec().kind {
         WorkloadKind::DeliveryFails | WorkloadKind::UnpayableFlood => false,
         WorkloadKind::Mixed => {
             files.iter().any(|it| it.ends_with(format!("{RECORD_PREFIX}drain{RECORD_SUFFIX}")))
@@ -111,7 +112,8 @@ pub async fn verify_run(
         (rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?, Handle::current());
     let check = move || {
         pool.install(|| {
-            check_files(&files, &monitor, member_count, limits.max_lost_members, &runtime)
+            let max_lost_count = limits.max_lost_members;
+            check_files(&files, &monitor, member_count, max_lost_count, uncured_count, &runtime)
         })
     };
     let (mut verdict, has_probes) = tokio::task::spawn_blocking(check).await??;
@@ -124,7 +126,12 @@ pub async fn verify_run(
         (!plan.is_mixed(), "trades sent to an isolated replica (not the mixed workload)"),
         (
             !plan.is_mixed(),
-            "commands, conflicts, low balances and trade reads (not the mixed workload)",
+            match workload.has_deposits() {
+                true => "withdrawals, caps, conflicts and trade reads (not the mixed workload)",
+                false => {
+                    "commands, conflicts, low balances and trade reads (not the mixed workload)"
+                }
+            },
         ),
         (true, "custody, privacy, wrong results and the work of exclusion"),
     ];
@@ -143,6 +150,7 @@ fn check_files(
     monitor: &ReplicaMonitor,
     member_count: usize,
     max_lost_count: usize,
+    uncured_count: u64,
     runtime: &Handle,
 ) -> Result<(Verdict, bool)> {
     let through_index = runtime.block_on(monitor.client.get_identity())?.log_index;
@@ -159,7 +167,8 @@ fn check_files(
         Ok(pages)
     };
     let (genesis, mut verdict) = (&monitor.endpoint.network.genesis, Verdict::default());
-    let checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
+    let mut checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
+    checker.uncured_count = uncured_count;
 
     // Of the trades, only one of each member is kept, to be read from every replica.
     let state = Mutex::new((verdict, Vec::new(), HashMap::new()));

@@ -187,7 +187,7 @@ impl<'a> Cluster<'a> {
         let endpoint = self.driver.create_endpoint(host)?;
         let start_node = || _ = node.replace(Some(member.spawn_node(endpoint.clone(), is_standby)));
         self.driver.start_member(host, &start_node);
-        Ok(node.take())
+        node.take().transpose()
     }
 
     pub(crate) fn start_member(&self, member: &Member) -> Result<()> {

@@ -8,7 +8,7 @@ use kairn_platform::Threading;
 use kairn_protocol::{BatchId, BatchTimings, BatchView, ReplicaId, TradeAck};
 
 use super::{ReplicaMonitor, RunOptions, network_record::NetworkRecord};
-use crate::{Record, Report, RunPlan, WorkloadKind, check::*, clock::Poller};
+use crate::{Record, Report, RunPlan, SettledShares, WorkloadKind, check::*, clock::Poller};
 
 /// The largest run that [`AuditMode::Auto`] audits.
 const MAX_AUTO_AUDIT_TRADES: u64 = 50_000_000;
@@ -53,6 +53,7 @@ pub async fn check_run(
         plan_digest: plan.compute_digest(),
         member_count: plan.scenario.members.len(),
         expected_counts: compute_expected_counts(plan, &lost),
+        expected_outcomes: compute_expected_outcomes(plan, &lost),
         replica_views: futures::future::join_all(views).await.concat(),
         summaries,
         reports,
@@ -71,10 +72,11 @@ pub async fn check_run(
         max_batches_in_flight: max_batches_in_flight.max(1),
         term_count: term_count.unwrap_or(0),
         offered_rate: plan.compute_offered_rate(),
-        ..Report::from_evidence(&evidence, &timings, faults)
+        ..Report::from_evidence(&evidence, &timings, faults, plan.count_backlog_batches())
     };
     monitor.report_usage(&mut report);
     report.split_members(&evidence.summaries, plan);
+    report.settled_share = SettledShares::from_reports(plan, &evidence.reports);
     // A trade that is accepted just before a close may get its match just after it.
     let allows_rolls = options.allows_rolls || plan.is_matched();
     if let Some(expected) = count_funded_trades(plan).filter(|_| !allows_rolls) {
@@ -120,6 +122,9 @@ fn count_funded_trades(plan: &RunPlan) -> Option<u64> {
 
 /// Members may miss funding calls under faults, but the drain then settles what rolled.
 fn compute_expected_counts(plan: &RunPlan, lost: &LostMembers) -> (Option<u64>, u64) {
+    if plan.is_two_sided() {
+        return (None, 1);
+    }
     let trade_count =
         plan.get_workload().map(|workload| workload.count_trades() - lost.unsent_count);
     let pending_count =
@@ -128,6 +133,23 @@ fn compute_expected_counts(plan: &RunPlan, lost: &LostMembers) -> (Option<u64>, 
         .map(|count| count.saturating_sub(lost.unsent_count + pending_count))
         .unwrap_or(trade_count.unwrap_or(0).min(1));
     (trade_count.filter(|_| !plan.is_mixed()), min_settled)
+}
+
+fn compute_expected_outcomes(plan: &RunPlan, lost: &LostMembers) -> Option<ExpectedOutcomes> {
+    let workload = plan.get_workload().filter(|workload| workload.has_deposits())?;
+    let (trade_count, uncured_count) = (workload.count_trades(), workload.count_uncured_trades());
+    // Under a matched agreement, a trade is accepted unless both its parties are lost.
+    let mutual_count: u64 = lost.members.iter().filter_map(|it| lost.planned_counts.get(it)).sum();
+    let (unsent_count, stranded_count) = match workload.is_two_sided() {
+        true => (mutual_count / 2, lost.planned_counts.values().sum::<u64>() - mutual_count / 2),
+        false => (lost.unsent_count, lost.rolled_trades.len() as u64),
+    };
+    Some(ExpectedOutcomes {
+        is_two_sided: workload.is_two_sided(),
+        accepted_counts: trade_count - unsent_count..=trade_count,
+        pending_counts: uncured_count.saturating_sub(unsent_count)..=uncured_count + stranded_count,
+        max_cancelled_count: workload.count_cancellations(),
+    })
 }
 
 /// Returns `replica`'s own view of each batch, as far as it answers within the timeout.

@@ -14,7 +14,7 @@ pub use cluster::Cluster;
 pub use evidence::{AuditMode, RunResult, check_run};
 use futures::{
     FutureExt,
-    future::{try_join_all, try_join4},
+    future::{try_join_all, try_join5},
 };
 use kairn_protocol::{BatchId, StreamId};
 pub use monitor::{ReplicaMonitor, fetch_current_status, wait_for_replicas};
@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 use crate::{
     Exchange, Progress, ProgressSink, check_records,
-    workload::{Actions, play_events},
+    workload::{Actions, play_deposits, play_events},
 };
 
 /// From the schedule's command to the start of the load. It covers the command's commit.
@@ -154,7 +154,8 @@ impl Cluster<'_> {
             actions.play_actions(group.get_clock()).await
         };
         let events = play_events(group, &self.authorities, &monitor.client);
-        let load = try_join4(events, group.play_trades(), play_actions, faults);
+        let deposits = play_deposits(plan, &self.authorities, group.get_clock());
+        let load = try_join5(events, group.play_trades(), play_actions, deposits, faults);
         let load_duration = Duration::from_millis(plan.compute_load_duration_ms());
         let timeout = options.phase_timeout.map(|timeout| load_duration + timeout);
         let (last_event_batch, ..) = limit_time("the load and its faults", timeout, load).await?;

@@ -132,7 +132,14 @@ impl Driver for Simulation {
         }
         let (network, key) = (cluster.config.clone(), derive_key(&key_name));
         let connector = cluster.create_connector(&host.to_string(), &key);
-        Ok(Endpoint { network, key, environment, connector, data_directory: DATA_DIRECTORY.into() })
+        Ok(Endpoint {
+            network,
+            key,
+            environment,
+            connector,
+            data_directory: DATA_DIRECTORY.into(),
+            first_api_port: None,
+        })
     }
 
     fn start_replica(&self, replica: ReplicaId) -> Result<()> {

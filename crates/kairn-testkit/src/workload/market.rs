@@ -18,6 +18,8 @@ const DEALER_SUBMISSION_PERCENT: u64 = 15;
 const INVENTORY_PER_OCTAVE: u32 = 256;
 const SIZE_QUANTILE_COUNT: usize = 4096;
 const MIN_QUANTITY: f64 = 100.0;
+/// A quantity is one of the quantiles, plus less than this.
+const ODD_LOT_COUNT: u64 = 16;
 const PRICES: Range<u32> = 500..20_000;
 
 pub(super) struct Market {
@@ -71,7 +73,7 @@ impl Market {
         }
         members[DEALER.to_index()].inventory_bits = u32::BITS;
 
-        let popularity = (1..=spec.instrument_count as u64).map(|rank| (1 << 40) / rank);
+        let popularity = (1..=spec.instrument_count as u64).map(compute_popularity);
         Self {
             members,
             trader_count: spec.count_traders(),
@@ -83,21 +85,49 @@ impl Market {
         }
     }
 
-    /// Returns `submitter`'s part of `trade_count` trades. For one `rounding`, the parts of all
-    /// members sum to `trade_count` exactly.
-    pub(super) fn count_submissions(
+    /// Returns `submitter`'s part of `trade_count` ordinals. For one `rounding`, the parts of all
+    /// members are disjoint, and omit no ordinal.
+    pub(super) fn find_submissions(
         &self,
         submitter: MemberId,
         trade_count: u64,
         rounding: u64,
-    ) -> u64 {
-        let count_below = |weight: u64| {
-            let scaled = u128::from(weight) * u128::from(trade_count)
-                + u128::from(rounding % self.submission_total);
-            (scaled / u128::from(self.submission_total)) as u64
+    ) -> Range<u64> {
+        let weights = self.members[submitter.to_index()].submission_range.clone();
+        scale_weights(weights, self.submission_total, 0..trade_count, rounding)
+    }
+
+    /// Returns `counterparty`'s part of the `ordinals` of `submitter`, with the weights by which
+    /// [`Self::draw_terms`] draws a counterparty.
+    pub(super) fn split_submissions(
+        &self,
+        submitter: MemberId,
+        counterparty: MemberId,
+        ordinals: Range<u64>,
+        rounding: u64,
+    ) -> Range<u64> {
+        if counterparty == submitter {
+            return 0..0;
+        }
+        let get_range = |member: MemberId| &self.members[member.to_index()].submission_range;
+        let get_weight = |member| get_range(member).end - get_range(member).start;
+        let own_weight = if submitter == DEALER { 0 } else { get_weight(submitter) };
+        let others_weight = self.submission_total - get_weight(DEALER) - own_weight;
+        let dealer_weight = match submitter {
+            DEALER => 0,
+            _ => (others_weight * DEALER_SUBMISSION_PERCENT
+                / (100 - 2 * DEALER_SUBMISSION_PERCENT))
+                .max(1),
         };
-        let range = &self.members[submitter.to_index()].submission_range;
-        count_below(range.end) - count_below(range.start)
+        let weights = if counterparty == DEALER {
+            0..dealer_weight
+        } else {
+            let skipped_weight =
+                get_weight(DEALER) + if counterparty > submitter { own_weight } else { 0 };
+            let start = dealer_weight + get_range(counterparty).start - skipped_weight;
+            start..start + get_weight(counterparty)
+        };
+        scale_weights(weights, dealer_weight + others_weight, ordinals, rounding)
     }
 
     #[inline]
@@ -106,13 +136,40 @@ impl Market {
         let bits = rng.next_u64();
         let (side, seller) =
             if bits & 1 == 0 { (Side::Buy, counterparty) } else { (Side::Sell, submitter) };
-        let index = self.find_held_instrument(seller, self.instruments.sample(rng) as u32);
+        let index = self.find_held_instrument(seller, self.draw_instrument(rng));
+        self.build_terms(side, counterparty, index, bits)
+    }
+
+    /// Returns an instrument's index.
+    #[inline]
+    pub(super) fn draw_instrument(&self, rng: &mut impl Rng) -> u32 {
+        self.instruments.sample(rng) as u32
+    }
+
+    /// The random `bits`, but for the lowest, select the quantity and the price.
+    #[inline]
+    pub(super) fn build_terms(
+        &self,
+        side: Side,
+        counterparty: MemberId,
+        index: u32,
+        bits: u64,
+    ) -> TradeTerms {
         let lot = u64::from(self.quantities[(bits >> 1) as usize % SIZE_QUANTILE_COUNT]);
-        let quantity = lot + (bits >> 16) % 16;
+        let quantity = lot + (bits >> 16) % ODD_LOT_COUNT;
         // The price varies by about 1% between trades.
         let price_per_mille = 992 + (bits >> 32) % 16;
         let amount = quantity * u64::from(self.prices[index as usize]) * price_per_mille / 1000;
         TradeTerms { side, counterparty, instrument: AssetId(index + 1), quantity, amount }
+    }
+
+    /// Returns the expected cash amount of a trade.
+    pub(super) fn compute_mean_amount(&self) -> u64 {
+        let lot_sum: u64 = self.quantities.iter().copied().map(u64::from).sum();
+        let quantity = lot_sum / SIZE_QUANTILE_COUNT as u64 + ODD_LOT_COUNT / 2;
+        let weights = (1..=self.prices.len() as u64).map(compute_popularity);
+        let prices = weights.clone().zip(&self.prices).map(|(it, price)| it * u64::from(*price));
+        quantity * (prices.sum::<u64>() / weights.sum::<u64>())
     }
 
     /// Returns the instruments that `member` opens with, which are all that it sells.
@@ -140,12 +197,32 @@ impl Market {
 
     /// Returns the instrument that `member` holds among those ranked next to `index`.
     #[inline]
-    fn find_held_instrument(&self, member: MemberId, index: u32) -> u32 {
+    pub(super) fn find_held_instrument(&self, member: MemberId, index: u32) -> u32 {
         let profile = &self.members[member.to_index()];
         let stride_mask = (1 << (index | 1).ilog2().saturating_sub(profile.inventory_bits)) - 1;
         let held_index = (index & !stride_mask) | (profile.inventory_offset & stride_mask);
         if (held_index as usize) < self.prices.len() { held_index } else { 0 }
     }
+}
+
+/// Returns the part of `ordinals` that `weights` have of `total_weight`. `rounding` selects where the
+/// boundaries are rounded up.
+fn scale_weights(
+    weights: Range<u64>,
+    total_weight: u64,
+    ordinals: Range<u64>,
+    rounding: u64,
+) -> Range<u64> {
+    let scale_weight = |weight: u64| {
+        let scaled = u128::from(weight) * u128::from(ordinals.end - ordinals.start)
+            + u128::from(rounding % total_weight);
+        ordinals.start + (scaled / u128::from(total_weight)) as u64
+    };
+    scale_weight(weights.start)..scale_weight(weights.end)
+}
+
+fn compute_popularity(rank: u64) -> u64 {
+    (1 << 40) / rank
 }
 
 /// Returns a quantile of the Pareto distribution with shape 4/3, whose variance is infinite.

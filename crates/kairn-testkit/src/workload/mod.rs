@@ -4,27 +4,39 @@
 //! generates only its own, as it needs them. Opening balances are ample and independent of the
 //! run's length. Shortages come from what members authorise: see [`Workload::decide_funding`].
 //! The mixed workload adds low balances (`profile`), every other command (`actions`), and trades
-//! sent to single replicas (`probe`).
+//! sent to single replicas (`probe`). In `market` and `gridlock`, both parties can derive a trade
+//! (`pairs`, `submissions`), and balances are short until the issuers' deposits arrive (`shortages`).
 
 mod actions;
 mod drain;
+mod events;
 mod funding;
+mod issuers;
 mod market;
+mod pairs;
 mod probe;
 mod profile;
 mod scenario_events;
+mod shortages;
 mod spec;
+mod submissions;
 mod trades;
 
 use std::sync::Arc;
 
 pub use actions::{Actions, to_new_trade};
+pub use events::WorkloadEvent;
+pub use issuers::play_deposits;
 use kairn_protocol::{limits::MAX_AMOUNT, *};
-use kairn_scenario::{Scenario, ScenarioMember, Settings};
+use kairn_scenario::{Scenario, ScenarioMember, ScheduledTrade, Settings};
 use market::Market;
 pub use probe::submit_probe;
+use rayon::prelude::*;
 pub use scenario_events::play_events;
+pub use shortages::ScheduledDeposits;
 pub use spec::*;
+use submissions::PairSubmissions;
+pub use submissions::{FollowUp, PlannedSubmission};
 use trades::SubmitterTrades;
 
 /// The member that is a party to 30% of the trades.
@@ -37,6 +49,10 @@ const MAX_DEFAULT_DRAIN_BATCHES: u64 = 15;
 
 /// The last actions take up to four batches, and the refill and the matching then take several more.
 const MAX_MIXED_DRAIN_BATCHES: u64 = 12;
+
+/// The last deposits and submissions come in the first, and a cancellation then takes two more. The
+/// others are for a network that has fallen behind.
+const MAX_DEPOSIT_DRAIN_BATCHES: u64 = 6;
 
 #[derive(Clone)]
 pub struct Workload {
@@ -54,26 +70,86 @@ impl Workload {
         &self.spec
     }
 
+    fn iter_members(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (0..self.spec.member_count as u16).map(MemberId)
+    }
+
+    /// Returns whether both parties submit each trade from their own records, under matched agreements.
+    pub fn is_two_sided(&self) -> bool {
+        self.spec.kind == WorkloadKind::Market
+    }
+
+    /// Returns whether the issuers send deposits after the opening balances.
+    pub fn has_deposits(&self) -> bool {
+        self.spec.has_pair_trades()
+    }
+
+    /// Returns whether every member authorises all that it owes, as the members of
+    /// [`Self::build_scenario`] do.
+    pub fn has_plain_funding(&self) -> bool {
+        use WorkloadKind::*;
+        matches!(self.spec.kind, Peak | Ordinary | Market | Gridlock)
+    }
+
     /// Returns the number of trades of all submitters in the whole run.
     pub fn count_trades(&self) -> u64 {
         self.spec.count_trades_through(self.spec.batch_count)
             + self.spec.count_flood_through(self.spec.batch_count)
+            + self.spec.backlog_trades
     }
 
-    /// Returns `submitter`'s trades of the whole run, in time order.
-    pub fn generate_trades(&self, submitter: MemberId) -> SubmitterTrades {
-        SubmitterTrades::new(self.clone(), submitter, 1..=self.spec.batch_count)
+    /// Returns the cash amounts of the load's trades, if [`Self::has_deposits`]. It generates each trade.
+    pub fn sum_load_value(&self) -> Option<u128> {
+        let sum_batch = |batch| -> u128 {
+            let batch = &self.build_pair_batch(batch);
+            let seeds = self.iter_members().flat_map(|first| self.iter_seeds(batch, first));
+            seeds.map(|seed| u128::from(self.derive_terms(&seed).0.amount)).sum()
+        };
+        let batches = self.spec.get_load_batches().into_par_iter();
+        self.spec.has_pair_trades().then(|| batches.map(sum_batch).sum())
     }
 
-    /// Returns `submitter`'s trades of one batch, in time order.
-    pub fn generate_batch_trades(&self, submitter: MemberId, batch_id: BatchId) -> SubmitterTrades {
-        SubmitterTrades::new(self.clone(), submitter, batch_id.0..=batch_id.0)
+    /// Returns all that `submitter` submits in the whole run, in time order.
+    pub fn generate_submissions(
+        &self,
+        submitter: MemberId,
+    ) -> Box<dyn Iterator<Item = PlannedSubmission> + Send> {
+        let (workload, batches) = (self.clone(), 1..=*self.spec.get_load_batches().end());
+        match self.spec.has_pair_trades() {
+            true => Box::new(PairSubmissions::new(workload, submitter, batches)),
+            false => Box::new(SubmitterTrades::new(workload, submitter, batches).map(Into::into)),
+        }
+    }
+
+    /// Returns the trades of [`Self::generate_submissions`].
+    pub fn generate_trades(
+        &self,
+        submitter: MemberId,
+    ) -> impl Iterator<Item = ScheduledTrade> + Send + use<> {
+        self.generate_submissions(submitter).map(|submission| submission.trade)
+    }
+
+    /// Returns the trades of one batch that `submitter` submits first, in time order.
+    pub fn generate_batch_trades(
+        &self,
+        submitter: MemberId,
+        BatchId(batch): BatchId,
+    ) -> Box<dyn Iterator<Item = ScheduledTrade> + Send> {
+        if !self.spec.has_pair_trades() {
+            return Box::new(SubmitterTrades::new(self.clone(), submitter, batch..=batch));
+        }
+        let mut seeds = Vec::from_iter(self.iter_seeds(&self.build_pair_batch(batch), submitter));
+        seeds.sort_unstable();
+        let workload = self.clone();
+        Box::new(
+            seeds.into_iter().map(move |it| workload.derive_submission(&it, it.first, it.time_us)),
+        )
     }
 
     /// Returns the trades of all submitters in one batch, numbered in time order.
     pub fn generate_batch(&self, batch_id: BatchId) -> Vec<Trade> {
-        let mut trades: Vec<_> = (0..self.spec.member_count as u16)
-            .flat_map(|id| self.generate_batch_trades(MemberId(id), batch_id))
+        let mut trades: Vec<_> = (self.iter_members())
+            .flat_map(|member| self.generate_batch_trades(member, batch_id))
             .map(|trade| (trade.time_us, trade.submitter, trade.terms))
             .collect();
         trades.sort_by_key(|(time_us, ..)| *time_us);
@@ -96,12 +172,14 @@ impl Workload {
             isins: (0..self.spec.instrument_count).map(build_isin).collect(),
             ..Scenario::default()
         };
-        let opening_cash = MAX_AMOUNT / 2 / self.spec.member_count as u64;
-        for member in scenario.iter_member_ids() {
-            let (profile, securities) =
-                (self.get_profile(member), self.market.iter_inventory(member));
+        let opening_cash = self.list_opening_cash();
+        for (member, cash) in self.iter_members().zip(opening_cash) {
+            let securities = self.market.iter_inventory(member).filter(|asset| {
+                !(self.spec.has_pair_trades() && self.is_short_position(member, asset.0 - 1))
+            });
+            let (profile, cash) = (self.get_profile(member), (cash > 0).then_some(cash));
             let balances = securities.map(|asset| (asset, OPENING_QUANTITY));
-            for (asset, ample) in [(AssetId::CASH, opening_cash)].into_iter().chain(balances) {
+            for (asset, ample) in cash.map(|it| (AssetId::CASH, it)).into_iter().chain(balances) {
                 let amount = if profile.is_balance_low(asset) {
                     self.compute_typical_net(asset)
                 } else {
@@ -113,11 +191,16 @@ impl Workload {
         scenario
     }
 
+    fn get_ample_cash(&self) -> u64 {
+        MAX_AMOUNT / 2 / self.spec.member_count as u64
+    }
+
     /// Returns the most batches that the run may need after its last trade.
     fn count_drain_batches(&self) -> u64 {
         match self.spec.kind {
             WorkloadKind::DealerDefault => MAX_DEFAULT_DRAIN_BATCHES,
             WorkloadKind::Mixed => MAX_MIXED_DRAIN_BATCHES,
+            WorkloadKind::Market | WorkloadKind::Gridlock => MAX_DEPOSIT_DRAIN_BATCHES,
             _ => Settings::default().drain_batches,
         }
     }
@@ -150,4 +233,11 @@ enum Purpose {
     DeliveryFail,
     Profile,
     Actions,
+    PairTrade,
+    Bias,
+    Lag,
+    Hold,
+    ShortGroup,
+    Cure,
+    LateCash,
 }

@@ -67,6 +67,12 @@ impl Workload {
 
     /// Returns the limits by which the node of `member` funds, unless [`Self::decide_funding`] does.
     pub(crate) fn get_funding_policy(&self, member: MemberId) -> Option<FundingPolicy> {
+        if self.has_deposits() {
+            return Some(FundingPolicy {
+                batch_cash_limit: Some(MAX_AMOUNT),
+                ..Default::default()
+            });
+        }
         let FundingStyle::Policy { batch_limit, daily_limit } = self.get_profile(member).funding
         else {
             return None;

@@ -1,10 +1,18 @@
 //! The parameters of a workload.
 
+use std::ops::{Range, RangeInclusive};
+
 use anyhow::ensure;
 use kairn_protocol::{DAY_MS, MemberId, Parameters, limits::*};
 use serde::{Deserialize, Serialize};
 
+use super::shortages::MIN_INSTRUMENTS;
+
 const DEFAULT_FLOOD_TRADES: u32 = 10_000_000;
+/// More would fill the dealer's default `max_pending_trades`.
+const MAX_BACKLOG_TRADES: u64 = 50_000_000;
+/// The backlog is submitted at this many trades a second, or at the load's rate if that is higher.
+const MIN_BACKLOG_RATE: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -21,6 +29,10 @@ pub enum WorkloadKind {
     UnpayableFlood,
     /// Low balances and caps, with holds, cancellations, withdrawals and every other command.
     Mixed,
+    /// Both parties submit, 5% of the trades lack securities, and a tenth of the members get cash late.
+    Market,
+    /// Every member has cash for 0.5% of its purchases, and 3% of the deliveries are short.
+    Gridlock,
 }
 
 impl std::str::FromStr for WorkloadKind {
@@ -54,6 +66,9 @@ pub struct WorkloadSpec {
     /// Whether a trade id has 52 random characters, instead of a prefix of 20 and 16 random ones.
     #[serde(default)]
     pub has_random_ids: bool,
+    /// The number of trades without securities that `Market` has waiting when its load starts.
+    #[serde(default)]
+    pub backlog_trades: u64,
 }
 
 impl WorkloadSpec {
@@ -71,6 +86,7 @@ impl WorkloadSpec {
             flood_trades: None,
             is_matched: false,
             has_random_ids: false,
+            backlog_trades: 0,
         }
     }
 
@@ -79,6 +95,11 @@ impl WorkloadSpec {
             !(self.is_matched && self.kind == WorkloadKind::Mixed),
             "the mixed workload sets its own agreements: omit --matched"
         );
+        ensure!(
+            self.backlog_trades == 0 || self.kind == WorkloadKind::Market,
+            "only the market workload has a backlog: omit --backlog-trades"
+        );
+        let min_instruments = if self.has_pair_trades() { MIN_INSTRUMENTS.into() } else { 1 };
         let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
         let min_members = 2 + u64::from(self.reserves_last_member());
         for (parameter, value, range) in [
@@ -86,7 +107,12 @@ impl WorkloadSpec {
             ("rate", self.rate, 1..=max_rate),
             ("batch_count", self.batch_count, 1..=10_000_000),
             ("member_count", self.member_count as u64, min_members..=MAX_MEMBERS as u64),
-            ("instrument_count", self.instrument_count as u64, 1..=MAX_INSTRUMENTS as u64),
+            (
+                "instrument_count",
+                self.instrument_count as u64,
+                min_instruments..=MAX_INSTRUMENTS as u64,
+            ),
+            ("backlog_trades", self.backlog_trades, 0..=MAX_BACKLOG_TRADES),
         ] {
             let (min, max) = (range.start(), range.end());
             ensure!(
@@ -95,6 +121,47 @@ impl WorkloadSpec {
             );
         }
         Ok(())
+    }
+
+    /// Returns whether the module `pairs` defines the trades.
+    pub(super) fn has_pair_trades(&self) -> bool {
+        matches!(self.kind, WorkloadKind::Market | WorkloadKind::Gridlock)
+    }
+
+    /// Returns the number of batches, from batch 1, that receive the backlog.
+    fn count_backlog_batches(&self) -> u64 {
+        let batch_trades = self.rate.max(MIN_BACKLOG_RATE) * self.batch_interval_ms / 1000;
+        self.backlog_trades.div_ceil(batch_trades)
+    }
+
+    #[inline]
+    pub(super) fn is_backlog_batch(&self, batch: u64) -> bool {
+        self.backlog_trades > 0 && batch <= self.count_backlog_batches()
+    }
+
+    /// Returns the batches that are measured. A backlog precedes them, and then one batch without trades.
+    #[inline]
+    pub fn get_load_batches(&self) -> RangeInclusive<u64> {
+        let earlier_count =
+            if self.backlog_trades == 0 { 0 } else { self.count_backlog_batches() + 1 };
+        earlier_count + 1..=earlier_count + self.batch_count
+    }
+
+    /// Returns the period in which the trades of [`Self::get_load_batches`] are first submitted.
+    #[inline]
+    pub fn get_load_period_us(&self) -> Range<u64> {
+        let (batches, interval_us) = (self.get_load_batches(), self.batch_interval_ms * 1000);
+        (batches.start() - 1) * interval_us..batches.end() * interval_us
+    }
+
+    /// Returns the number of trades that are scheduled for `batch`, without the flood.
+    pub(super) fn count_batch_trades(&self, batch: u64) -> u64 {
+        if self.is_backlog_batch(batch) {
+            let count_through = |batch| self.backlog_trades * batch / self.count_backlog_batches();
+            return count_through(batch) - count_through(batch - 1);
+        }
+        let index = batch.checked_sub(*self.get_load_batches().start());
+        index.map_or(0, |it| self.count_trades_through(it + 1) - self.count_trades_through(it))
     }
 
     fn reserves_last_member(&self) -> bool {
@@ -121,8 +188,8 @@ impl WorkloadSpec {
         self.member_count - usize::from(self.reserves_last_member())
     }
 
-    /// Returns the number of trades in the first `batch_count` batches.
-    pub(super) fn count_trades_through(&self, batch_count: u64) -> u64 {
+    /// Returns the number of trades in the first `batch_count` batches of the load.
+    pub(crate) fn count_trades_through(&self, batch_count: u64) -> u64 {
         self.rate * self.batch_interval_ms * batch_count / 1000
     }
 }

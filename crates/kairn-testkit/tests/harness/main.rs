@@ -4,6 +4,7 @@ mod corruption;
 mod documentation;
 mod faults;
 mod forgery;
+mod market;
 mod rules;
 mod seeds;
 mod workload;

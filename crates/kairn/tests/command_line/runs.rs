@@ -146,6 +146,32 @@ fn bench_settles_trades_with_random_ids_that_both_parties_submit() {
     assert!(read_rows(&workspace, "results/acks.csv").iter().all(has_long_id));
 }
 
+/// `market` and `gridlock` need more instruments than `SMALL_WORKLOAD` has.
+const SMALL_MARKET: &str = "--rate 2000 --members 12 --instruments 300 --batch-interval-ms 1000";
+
+#[test]
+fn bench_ends_every_market_trade_that_can_settle_although_members_crash() {
+    let workspace = Workspace::new();
+    let options = "--workload market --backlog-trades 500 --batches 3 --faults kill-member";
+    let report = get_report(&workspace, &format!("bench {SMALL_MARKET} {options} --replicas 1"));
+    assert_eq!([&report["accepted"], &report["pending"]], [6500, 560]);
+    let get_share = |name: &str| report["settled_share"][name]["count"].as_f64().unwrap();
+    assert!(get_share("during_load") <= 0.95 && get_share("after_drain") > 0.989, "{report}");
+    // The backlog, and the second submissions that follow the load, are not measured.
+    let get_count = |name: &str| report[name]["trade_count"].as_u64().unwrap();
+    assert!((11_000..11_600).contains(&(get_count("heavy_members") + get_count("light_members"))));
+}
+
+#[test]
+fn bench_settles_every_gridlock_trade_in_the_drain() {
+    let workspace = Workspace::new();
+    let options = "--workload gridlock --batches 2 --replicas 1";
+    let report = get_report(&workspace, &format!("bench {SMALL_MARKET} {options}"));
+    assert_eq!([&report["accepted"], &report["settled"]], [4000, 4000]);
+    assert!(report["settled_share"]["during_load"]["value"].as_f64() < Some(0.97), "{report}");
+    assert_eq!(report["settled_share"]["after_drain"]["value"], 1.0);
+}
+
 #[test]
 fn bench_settles_every_funded_trade_beside_a_flood_and_after_an_outage() {
     [0, 1].into_iter().for_each(check_flood_and_outage);
@@ -267,7 +293,8 @@ fn forge_trade_amounts(directory: &Path) {
 fn start_distributed_network(workspace: &mut Workspace, options: &str) -> Vec<String> {
     let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
     workspace.write_file("hosts", &hosts.join("\n"));
-    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} {options}"));
+    let size = if options.contains("market") { SMALL_MARKET } else { SMALL_WORKLOAD };
+    workspace.get_text(&format!("init --hosts hosts {size} {options}"));
     for id in 1..=3 {
         let name = format!("network/replicas/{id}/replica.toml");
         workspace.write_file(&name, &workspace.read_file(&name).replace("0.0.0.0", "127.0.0.1"));
@@ -321,6 +348,23 @@ fn distributed_run_drains_the_mixed_workload_with_three_batches_in_flight() {
             }
         }
     }
+}
+
+#[test]
+fn distributed_market_run_leaves_only_the_uncured_trades_pending() {
+    let mut workspace = Workspace::new();
+    let directories = start_distributed_network(&mut workspace, "--batches 2 --workload market");
+    run_distributed_members(&workspace, directories, false);
+    let merge = "load merge summaries --output results";
+    let report = workspace.get_json(merge);
+    assert_eq!([&report["accepted"], &report["pending"]], [4000, 40]);
+    let counts = &workspace.get_json("load verify summaries")["counts"];
+    assert_eq!([&counts["duplicates"], &counts["trades_pending"]], [4000, 40]);
+
+    let name = "summaries/a/summary-KAABDEFF.json";
+    let field = r#""duplicates":{"count":"#;
+    workspace.write_file(name, &workspace.read_file(name).replacen(field, &format!("{field}1"), 1));
+    workspace.expect_error(merge, 1, "member 1 received other trades than it matched");
 }
 
 #[test]

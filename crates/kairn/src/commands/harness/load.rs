@@ -56,7 +56,7 @@ enum Step {
         #[arg(long, value_name = "MS")]
         crash_at_ms: Option<u64>,
     },
-    /// Issuers: after `provision`, wait for the end of the mixed workload, and refill its low balances
+    /// Issuers: right after `provision`, send the deposits of the workloads market, gridlock and mixed
     Drain {
         /// The directory for the record
         #[arg(long, value_name = "DIR")]

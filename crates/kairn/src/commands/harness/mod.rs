@@ -76,6 +76,9 @@ pub struct WorkloadArgs {
     /// For unpayable-flood: the trades that the last member never pays for [default: 10000000]
     #[arg(long, value_name = "N")]
     flood_trades: Option<u32>,
+    /// For market: start with this many trades that wait for securities
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    backlog_trades: u64,
     /// Use matched agreements, so that both parties submit every trade
     #[arg(long)]
     matched: bool,
@@ -92,6 +95,7 @@ impl WorkloadArgs {
             batch_interval_ms: self.batch_interval_ms,
             outage_batches: self.outage_batches,
             flood_trades: self.flood_trades,
+            backlog_trades: self.backlog_trades,
             is_matched: self.matched,
             has_random_ids: self.random_ids,
             ..WorkloadSpec::new(self.workload)
@@ -109,6 +113,9 @@ pub struct LocalRunArgs {
     /// The number of gateway processes [default: 0, or 2 if a named fault needs gateways]
     #[arg(long, value_name = "N")]
     gateways: Option<usize>,
+    /// The nodes and the members' APIs take the free ports from this one on [default: a random one]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..32768))]
+    first_port: Option<u16>,
     /// Pin each replica to this many cores, and the members to the rest
     #[arg(long, value_name = "N")]
     replica_cores: Option<usize>,
@@ -178,6 +185,7 @@ impl LocalRunArgs {
         Ok(LocalRunOptions {
             gateway_count: self.gateways.unwrap_or(if needs_gateways { 2 } else { 0 }),
             replica_count: self.replicas,
+            first_port: self.first_port.unwrap_or(defaults.first_port),
             cores_per_replica: self.replica_cores,
             faults,
             fault_seed: self.seed,

@@ -34,7 +34,7 @@ pub fn find_free_addresses(first_port: u16, count: usize) -> Result<Vec<SocketAd
 
 /// Returns a random first port, so that concurrent runs do not choose the same ports.
 pub fn choose_first_port() -> u16 {
-    rand::random_range(10_000..FIRST_EPHEMERAL_PORT - 100)
+    rand::random_range(10_000..FIRST_EPHEMERAL_PORT - 1000)
 }
 
 #[test]
