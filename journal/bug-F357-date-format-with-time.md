@@ -1,6 +1,6 @@
 # F357: a date format with a time counts as a list of choices, and `(Y/-)` counts as a date format
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F354](bug-F354-date-format-as-choices.md) found it. It is minor, and needs no fault.
 
@@ -13,8 +13,6 @@ A model testing the fix of [F354](bug-F354-date-format-as-choices.md) found it. 
 
 **Cause.** `is_date_format` in `classify_without_suffix` (`kairn/src/input/columns.rs`) is true if every letter is `y`, `m` or `d`. That excludes a time, and includes a single `Y`.
 
-**Proposed fix.** For a flag, take the suffix as a date format if its normalized text contains `yy`, `date` or `time`. Keep the present condition for a settlement date.
+**Fix.** No name is classified any more. A column that the command does not read refuses the file, unless the user declares it ([input-files.md](input-files.md)).
 
-**Why it is open.** It was found too late to test another change of these rules, several of which have regressed. Undoing the fix of F341 would apply every row under `Cancelled (Y/N)` again, which is worse.
-
-**Test.** `tests/known_issues/test_time_format_as_choices.py`.
+**Test.** `tests/regressions/test_unknown_input.py`.

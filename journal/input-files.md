@@ -3,29 +3,62 @@
 ## Extra columns
 
 Version 0.4.0 ignored every column that it did not read. A trade file with `currency` `USD` settled in
-EUR, five fills whose ids a spreadsheet had turned into `2.02701E+13` settled as one, and a file that
-was cut inside its last amount settled 125 instead of 125000. Each run exited with 0.
+EUR, and a file that was cut inside its last amount settled 125 instead of 125000. Each run exited with 0.
 
 | option | result |
 |---|---|
-| Refuse every unknown column | The only complete defence. But extra columns are documented as accepted, and an export has many harmless ones. Users would ignore them all, including the one that matters. Not built. |
 | Warn | The trade has settled before anybody reads the warning. Not built. |
 | Refuse known names, whatever their value | Refuses a correct file with `currency` `EUR`. Not built. |
-| **Compare known columns with what the row would do** | Chosen. A correct file passes unchanged. |
+| Guess each column's meaning from English words, and compare it with the row | Versions 0.5.0 and 0.6.0. It took 934 lines and about 30 fixes, several of which caused the next bug. `Cancel Buy` ([F363](bug-F363-cancellation-row-settles.md)) and `Y` under `Cancelled (Y/-)` ([F357](bug-F357-date-format-with-time.md)) still applied. |
+| **Refuse every unknown column** | Chosen for 0.7.0. |
 
-A list of names is never complete, so there are two more rules. A known column must have a known good
-value: an unfamiliar `status` is refused. An unknown column must not have a known bad value, which
-catches `Währung` `CHF`. A future date is such a value, unless the name says that it is a maturity
-([K22](bug-K22-undetected-input-errors.md)).
+The last option was first rejected, for fear that users would ignore every column, including the one that matters. That was the wrong guess: the
+alternative ignored it for them. A mapping also gives them a better answer than ignoring: `Action` must be `Buy` or `Sell`.
 
-A price has no stated unit. Accepting it in major units, minor units or percent would pass 100 at `12.50`
-for the amount `1250`, which is the likeliest mistake: an amount in euros that settles as cents. So a
-price with decimals is in major units only, and a bond's percentage needs `--ignore-column`.
+- A rule for an absent column has no effect, so that one mapping serves several exports. A misspelled rule is still noticed, because the real column stays unknown.
+- Ignoring `reference` or `trade_date` is refused. In 0.6.0 it had no effect, so honouring it would have applied a repeated file twice.
+- Names were compared by their ASCII characters only, so ignoring one Cyrillic column would have ignored all. They now keep every letter.
+- The fallback from UTF-8 to Windows-1252 is gone. It served to tell `Amount (£)` from `amount`, which the replacement character also does.
+- A price is no longer compared with the amount. It had caught an amount in major units that has no decimal point; only a control total does so now.
 
-Requiring a final line break would detect most truncations, but many programs write none. Control
-totals detect them where they are given, and the totals are always printed.
+The module went from 1,383 to about 1,210 lines. A review had estimated a saving of 1,150, with the header in line 1 and a mandatory control total. Keeping title rows and their totals takes about 490 lines,
+and the mapping, the schemas and the header's check 470.
 
 Scenario files are exempt. Their format lets other programs add any column and repeat ids.
+
+## Title rows
+
+No rule without words tells `Trades` from `Reversals`.
+
+| option | result |
+|---|---|
+| Refuse every undeclared title | Complete, but refuses most spreadsheets. A mapping's `titles` turns it on. |
+| Skip every title | `Status: void` and `Trade date:` of another day would apply, which 0.6.0 refused. |
+| Skip lines that start with `#` | Accepts `# Source: X`, but also `# Status: void`. Not built. |
+| **A label is a column, and a caption is skipped** | Chosen. An unknown label is refused whatever its language. `Source: X`, which 0.6.0 accepted, needs a declaration. |
+
+Every title is also compared with Kairn's own values: dates, currency codes and the names of its three instructions. A file cannot be older than its trades, so an earlier date than `--trade-date`
+is refused. That catches yesterday's file under today's date, which would settle twice. A caption of one word such as `Void`, which 0.6.0 refused, now passes unless the mapping has `titles`.
+
+## Truncation and numbers
+
+A file without a final line end has the same bytes as one that was cut. It is refused only where a cut gives another valid value: its last byte is a digit, and the column is neither a date
+nor an ISIN. A row count does not confirm an amount, because it is the same for 125 and 125000. An id counts too, since `T12` cut to `T1` cancels another trade. No total covers an id,
+so any total is accepted there: it leaves only a cut inside the very last field.
+
+`10.0` is a quantity, because data frames write integers so. `10.000` is ten thousand in German, and the amount `1250.00` is probably in major units, so both stay refused.
+
+## Speed
+
+`kairn submit` of 1,000,000 rows on 6 cores, five alternating runs, in seconds. A wrong `--expected-count` ends the first two cases after the checks. Both programs use the same node.
+
+| case | 0.6.0: median (range) | closed schema |
+|---|---|---|
+| read and check | 0.216 (0.201 to 0.226) | 0.208 (0.184 to 0.210) |
+| with two extra columns, one required and one ignored | 0.253 (0.217 to 0.293) | 0.245 (0.217 to 0.250) |
+| the whole command, every row a duplicate | 7.8 (5.8 to 10.8) | 7.7 (5.8 to 10.5) |
+
+The differences are within the noise, although each BIC and ISIN is now validated.
 
 ## Deposits without a reference
 

@@ -15,6 +15,8 @@ pub(super) struct TextBlock {
     /// The number of lines of the file before the first record.
     pub(super) preceding_line_count: u64,
     pub(super) end_byte_offset: u64,
+    /// Whether the last line feed was added, because the file ends with a digit.
+    pub(super) ends_in_open_number: bool,
 }
 
 pub(super) struct BlockSplitter {
@@ -26,6 +28,7 @@ pub(super) struct BlockSplitter {
     pending: Vec<u8>,
     line_count: u64,
     byte_offset: u64,
+    ends_in_open_number: bool,
 }
 
 impl BlockSplitter {
@@ -38,6 +41,7 @@ impl BlockSplitter {
             pending: vec![b'\n'],
             line_count: 0,
             byte_offset: 0,
+            ends_in_open_number: false,
         };
         splitter.read_more()?;
         Ok(splitter)
@@ -58,6 +62,7 @@ impl BlockSplitter {
         if byte_count == limit {
             self.source = Some(source);
         } else if self.pending.last() != Some(&b'\n') {
+            self.ends_in_open_number = self.pending.last().is_some_and(u8::is_ascii_digit);
             self.pending.push(b'\n');
         }
         // The previous read may have ended with a CR.
@@ -88,7 +93,12 @@ impl BlockSplitter {
         let preceding_line_count = self.line_count;
         self.line_count += memchr_iter(b'\n', &text[1..]).count() as u64;
         self.byte_offset += end as u64 - 1;
-        Ok(Some(TextBlock { text, preceding_line_count, end_byte_offset: self.byte_offset }))
+        Ok(Some(TextBlock {
+            text,
+            preceding_line_count,
+            end_byte_offset: self.byte_offset,
+            ends_in_open_number: self.ends_in_open_number,
+        }))
     }
 }
 

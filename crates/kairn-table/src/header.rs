@@ -4,26 +4,32 @@ use std::cmp::Reverse;
 
 use csv::ByteRecord;
 
-use crate::{
-    error::InputError,
-    records::{build_reader, decode_text},
-};
+use crate::{error::InputError, records::build_reader};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROWS: usize = 20;
 
-/// Returns `name` in lower case, without spaces and punctuation. A unit stays, because
-/// `Amount ($)` is not an amount in minor units.
-pub fn normalize_name(name: &str) -> String {
-    let is_kept =
-        |it: &char| it.is_ascii_alphanumeric() || matches!(it, '$' | '€' | '£' | '¥' | '%');
-    name.chars().filter(is_kept).map(|character| character.to_ascii_lowercase()).collect()
+/// Returns the name under which a header field is read, given the name that the file has.
+pub type RenameFunction<'a> = &'a dyn Fn(&str) -> String;
+
+/// One column of the file.
+pub struct HeaderField {
+    /// As the file has it, without surrounding white space.
+    pub name: String,
+    /// The index of the required or optional column that it is, if any.
+    pub column: Option<usize>,
 }
 
-/// Returns the indexes of the fields that spell `column_name`: `Trade ID` matches `trade_id`.
-pub(super) fn find_column(header: &ByteRecord, column_name: &str) -> impl Iterator<Item = usize> {
-    let expected = normalize_name(column_name);
-    (0..header.len()).filter(move |index| normalize_name(&decode_text(&header[*index])) == expected)
+/// Returns `name` in lower case, without spaces and punctuation. A unit or an undecodable byte stays,
+/// because `Amount ($)` is not an amount in minor units.
+pub fn normalize_name(name: &str) -> String {
+    let is_kept = |it: &char| it.is_alphanumeric() || "$€£¥%\u{fffd}".contains(*it);
+    name.chars().filter(is_kept).flat_map(char::to_lowercase).collect()
+}
+
+/// Returns the normalised name under which each field of `header` is read: `Trade ID` is `tradeid`.
+pub(super) fn list_keys(header: &ByteRecord, rename: RenameFunction) -> Vec<String> {
+    header.iter().map(|it| normalize_name(&rename(String::from_utf8_lossy(it).trim()))).collect()
 }
 
 /// Returns the separator, and the index of the header among the records of `head`.
@@ -31,6 +37,7 @@ pub(super) fn find_header(
     name: &str,
     head: &[u8],
     required: &[&str],
+    rename: RenameFunction,
 ) -> Result<(u8, usize), InputError> {
     let expected = required.join(",");
     if head.trim_ascii().is_empty() {
@@ -41,8 +48,8 @@ pub(super) fn find_header(
     for separator in SEPARATORS {
         let records = build_reader(head, separator).into_byte_records();
         for (index, record) in records.map_while(Result::ok).take(HEADER_SEARCH_ROWS).enumerate() {
-            let mut missing = required.to_vec();
-            missing.retain(|column_name| find_column(&record, column_name).next().is_none());
+            let (mut missing, keys) = (required.to_vec(), list_keys(&record, rename));
+            missing.retain(|column_name| !keys.contains(&normalize_name(column_name)));
             if missing.is_empty() {
                 candidates.push((Reverse(record.len()), separator, index));
                 break;

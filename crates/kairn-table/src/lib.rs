@@ -19,15 +19,15 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use crate::{
     blocks::BlockSplitter,
-    header::{find_column, find_header},
+    header::{find_header, list_keys},
     jobs::map_ahead,
     row::{Field, Layout, RowBlock},
     titles::RawTitleRow,
 };
 pub use crate::{
     error::InputError,
-    header::normalize_name,
-    row::Row,
+    header::{HeaderField, RenameFunction, normalize_name},
+    row::{Row, parse_quantity},
     titles::{DataRowPredicate, TitleRow},
 };
 
@@ -36,7 +36,8 @@ pub struct Table {
     splitter: BlockSplitter,
     block: RowBlock,
     title_rows: Vec<TitleRow>,
-    extra_columns: Vec<(usize, String)>,
+    header_line: u64,
+    header_fields: Vec<HeaderField>,
 }
 
 /// The values of consecutive rows, from [`Table::parse_in_parallel`].
@@ -70,10 +71,22 @@ impl Table {
         optional: &[&'static str],
         is_data_row: DataRowPredicate,
     ) -> Result<Self, InputError> {
+        Self::with_renamed_columns(name, source, required, optional, is_data_row, &str::to_owned)
+    }
+
+    /// Like [`Self::from_reader`], for a file that has other names for the columns.
+    pub fn with_renamed_columns(
+        name: &str,
+        source: impl Read + Send + 'static,
+        required: &[&'static str],
+        optional: &[&'static str],
+        is_data_row: DataRowPredicate,
+        rename: RenameFunction,
+    ) -> Result<Self, InputError> {
         let text =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
         let mut splitter = BlockSplitter::new(name, Box::new(text))?;
-        let (separator, header_index) = find_header(name, splitter.get_head(), required)?;
+        let (separator, header_index) = find_header(name, splitter.get_head(), required, rename)?;
         splitter.separator = separator;
         let mut layout = Layout {
             name: name.to_owned(),
@@ -85,7 +98,13 @@ impl Table {
         };
         let text = splitter.next().expect("the file is not empty")?;
         let block = RowBlock::new(Arc::new(layout.clone()), text);
-        let mut table = Self { splitter, block, title_rows: Vec::new(), extra_columns: Vec::new() };
+        let mut table = Self {
+            splitter,
+            block,
+            title_rows: Vec::new(),
+            header_line: 0,
+            header_fields: Vec::new(),
+        };
         let mut raw_titles = Vec::new();
         for index in 0..=header_index {
             while !table.block.read_record() && table.advance_block()? {}
@@ -96,20 +115,29 @@ impl Table {
         let header = &table.block;
         layout.field_count = header.record.len();
         layout.named_field_count = header.count_fields_without_padding();
-        for column_name in &layout.column_names {
-            let mut indexes = find_column(&header.record, column_name);
-            layout.fields.push(indexes.next().map(|index| {
+        table.header_line = Row(header).get_line();
+        table.header_fields = (header.iter_texts().take(layout.named_field_count))
+            .map(|name| HeaderField { name, column: None })
+            .collect();
+        let keys = list_keys(&header.record, rename);
+        for (column, column_name) in layout.column_names.iter().enumerate() {
+            let key = normalize_name(column_name);
+            let mut indexes = (0..table.header_fields.len()).filter(|index| keys[*index] == key);
+            let (first, second) = (indexes.next(), indexes.next());
+            if let Some(indexes) = first.zip(second) {
+                let [first, second] =
+                    <[_; 2]>::from(indexes).map(|it| &table.header_fields[it].name);
+                let cause = format!(
+                    "the header has column {column_name} twice, as {first:?} and {second:?}"
+                );
+                return Err(Row(header).build_error(cause));
+            }
+            layout.fields.push(first.map(|index| {
+                table.header_fields[index].column = Some(column);
                 let name = header.get_field(index);
                 Field { index, is_padded: name != name.trim_ascii() }
             }));
-            if indexes.next().is_some() {
-                let cause = format!("the header has column {column_name} twice");
-                return Err(Row(header).build_error(cause));
-            }
         }
-        table.extra_columns = (header.iter_texts().take(layout.named_field_count).enumerate())
-            .filter(|(index, _)| !layout.is_field_read(*index))
-            .collect();
         table.title_rows = (raw_titles.into_iter())
             .map(|title| title.into_title(&layout, required.len(), is_data_row))
             .collect::<Result<_, _>>()?;
@@ -122,9 +150,18 @@ impl Table {
         &self.title_rows
     }
 
-    /// Returns the field index and the name of each column that is neither required nor optional.
-    pub fn get_extra_columns(&self) -> &[(usize, String)] {
-        &self.extra_columns
+    pub fn get_header_line(&self) -> u64 {
+        self.header_line
+    }
+
+    /// Returns the fields of the header in the order of the file, without trailing empty ones.
+    pub fn get_header_fields(&self) -> &[HeaderField] {
+        &self.header_fields
+    }
+
+    /// Returns whether the header has the optional `column`.
+    pub fn has_column(&self, column: usize) -> bool {
+        Row(&self.block).has_column(column)
     }
 
     /// Returns the next non-empty row, or `None` at the end of the file.
@@ -269,7 +306,28 @@ mod tests {
     #[test]
     fn unit_in_a_windows_header_is_not_dropped() {
         assert!(read_table(b"trade_id,Amount (\xa3)\n").unwrap_err().contains("no column amount"));
-        assert_eq!(read_table(b"Trade\xa0ID,amount\n"), Ok(Vec::new()));
+        assert_eq!(read_table("Trade\u{a0}ID,amount\n"), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn only_a_last_row_without_a_line_end_ends_in_an_open_number() {
+        let padding = "a,1\n".repeat(blocks::BLOCK_BYTES / 2);
+        for (last_row, expected_count) in [
+            ("b,12", 1),
+            ("b,12\n", 0),
+            ("b,12\r", 0),
+            ("b,12 ", 0),
+            ("b,\"12\"", 0),
+            ("b,1\n,", 0),
+        ] {
+            for rows in ["a,1\n", &padding] {
+                let source = Cursor::new(format!("id,amount\n{rows}{last_row}"));
+                let table = Table::from_reader("a.csv", source, &["id"], &[], |_| false).unwrap();
+                let blocks = table.parse_in_parallel(|row, _| Ok(row.ends_in_open_number()));
+                let count = blocks.flat_map(|block| block.values).filter(|it| *it).count();
+                assert_eq!(count, expected_count, "{last_row:?}");
+            }
+        }
     }
 
     #[test]

@@ -5,12 +5,7 @@ use std::{borrow::Cow, fmt::Display, io::Cursor, sync::Arc};
 use csv::ByteRecord;
 use kairn_protocol::{ParseError, parse_amount};
 
-use crate::{
-    blocks::TextBlock,
-    error::InputError,
-    quotes::check_quotes,
-    records::{build_reader, decode_text},
-};
+use crate::{blocks::TextBlock, error::InputError, quotes::check_quotes, records::build_reader};
 
 const MAX_QUOTED_VALUE_BYTES: usize = 80;
 
@@ -41,6 +36,7 @@ pub(crate) struct RowBlock {
     pub reader: csv::Reader<Cursor<Vec<u8>>>,
     pub record: ByteRecord,
     has_quotes: bool,
+    ends_in_open_number: bool,
     preceding_line_count: u64,
     pub end_byte_offset: u64,
 }
@@ -60,7 +56,7 @@ pub struct Row<'a>(pub(crate) &'a RowBlock);
 
 impl RowBlock {
     pub fn new(layout: Arc<Layout>, block: TextBlock) -> Self {
-        let TextBlock { text, preceding_line_count, end_byte_offset } = block;
+        let TextBlock { text, preceding_line_count, end_byte_offset, ends_in_open_number } = block;
         let has_quotes = memchr::memchr(b'"', &text).is_some();
         let reader = build_reader(Cursor::new(text), layout.separator);
         Self {
@@ -68,6 +64,7 @@ impl RowBlock {
             reader,
             record: ByteRecord::new(),
             has_quotes,
+            ends_in_open_number,
             preceding_line_count,
             end_byte_offset,
         }
@@ -139,7 +136,7 @@ impl RowBlock {
     }
 
     pub fn iter_texts(&self) -> impl Iterator<Item = String> {
-        self.record.iter().map(|field| decode_text(field).trim().to_owned())
+        self.record.iter().map(|field| String::from_utf8_lossy(field).trim().to_owned())
     }
 
     pub fn count_fields_without_padding(&self) -> usize {
@@ -164,9 +161,9 @@ impl<'a> Row<'a> {
         text.map(str::trim).map_err(|_| self.build_field_error(column, "is not UTF-8 text"))
     }
 
-    /// `field_index` is from [`crate::Table::get_extra_columns`].
-    pub fn get_extra_text(&self, field_index: usize) -> Cow<'a, str> {
-        decode_text(self.0.get_field(field_index))
+    /// `field_index` is an index into [`crate::Table::get_header_fields`].
+    pub fn get_field_text(&self, field_index: usize) -> Cow<'a, str> {
+        String::from_utf8_lossy(self.0.get_field(field_index))
     }
 
     /// Returns whether the header has the optional `column`.
@@ -202,6 +199,22 @@ impl<'a> Row<'a> {
         self.parse_field(column, |text| (!text.is_empty()).then(|| parse_amount(text)).transpose())
     }
 
+    /// Like [`Self::parse_amount`], but also takes `10.0`, as a program writes a column of floats. That
+    /// is not safe for cash, where `10.00` is in major units.
+    #[inline]
+    pub fn parse_quantity(&self, column: usize) -> Result<u64, InputError> {
+        parse_short_digits(self.get_bytes(column))
+            .map_or_else(|| self.parse_field(column, parse_quantity), Ok)
+    }
+
+    /// Returns whether the row is the last, and the file ends with a digit instead of a line end.
+    #[inline]
+    pub fn ends_in_open_number(&self) -> bool {
+        let RowBlock { reader, ends_in_open_number, .. } = self.0;
+        *ends_in_open_number
+            && reader.position().byte() as usize == reader.get_ref().get_ref().len()
+    }
+
     /// Returns the line on which the row starts.
     pub fn get_line(&self) -> u64 {
         // A record's own position precedes any blank lines, so count back from the record's end.
@@ -221,6 +234,18 @@ impl<'a> Row<'a> {
         let value = quote_value(self.get_bytes(column));
         self.build_error(format!("{} {value} {predicate}", self.0.layout.column_names[column]))
     }
+}
+
+/// Parses an integer from 0 to 2^63 - 1, which may have a fraction of zeros.
+pub fn parse_quantity(text: &str) -> Result<u64, ParseError> {
+    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
+    if fraction == "000" && integer.len() <= 3 {
+        let predicate =
+            "is ambiguous, because it may have a thousands separator; write digits only";
+        return Err(ParseError::new(text, predicate));
+    }
+    let is_integer = !fraction.is_empty() && fraction.bytes().all(|digit| digit == b'0');
+    parse_amount(integer).ok().filter(|_| is_integer).map_or_else(|| parse_amount(text), Ok)
 }
 
 /// Parses the usual form of an amount: up to 18 digits, which cannot exceed 2^63 - 1.

@@ -17,7 +17,7 @@ pub type DataRowPredicate = fn(&[String]) -> bool;
 #[derive(Clone)]
 pub struct TitleRow {
     pub line: u64,
-    /// The non-empty fields.
+    /// The non-empty fields. A separator that a space follows is punctuation, as in `Trades, January`.
     pub fields: Vec<String>,
     /// The field, or else an empty text, above each required column.
     pub required_texts: Vec<String>,
@@ -27,13 +27,22 @@ pub struct TitleRow {
 pub(crate) struct RawTitleRow {
     line: u64,
     texts: Vec<String>,
+    fields: Vec<String>,
     record: Vec<u8>,
 }
 
 impl RawTitleRow {
     pub fn new(block: &RowBlock) -> Self {
         let (line, record) = (Row(block).get_line(), block.get_raw_record().to_vec());
-        Self { line, texts: block.iter_texts().collect(), record }
+        let mut fields = Vec::<String>::new();
+        for (raw_field, text) in block.record.iter().zip(block.iter_texts()) {
+            match fields.last_mut() {
+                _ if text.is_empty() => {}
+                Some(last) if raw_field.starts_with(b" ") => *last += &format!(", {text}"),
+                _ => fields.push(text),
+            }
+        }
+        Self { line, texts: block.iter_texts().collect(), fields, record }
     }
 
     pub fn into_title(
@@ -42,20 +51,20 @@ impl RawTitleRow {
         required_count: usize,
         is_data_row: DataRowPredicate,
     ) -> Result<TitleRow, InputError> {
-        let Self { line, texts: mut fields, record } = self;
+        let Self { line, mut texts, fields, record } = self;
         let build_error = |cause: &str| InputError::new(&layout.name, Some(line), cause);
         // Within one line, no quote can hide a row.
         if record.trim_ascii_end().contains(&b'\n') {
             check_quotes(&record, layout).map_err(|cause| build_error(&cause))?;
         }
         let required_texts: Vec<_> = (layout.fields[..required_count].iter().flatten())
-            .map(|field| fields.get(field.index).cloned().unwrap_or_default())
+            .map(|field| texts.get(field.index).cloned().unwrap_or_default())
             .collect();
-        fields.retain(|text| !text.is_empty());
+        texts.retain(|text| !text.is_empty());
         // A title of one word, such as HOLDINGS, can have the form of a BIC.
         let has_identifier =
-            fields.iter().any(|it| is_valid_isin(it) || (fields.len() > 1 && is_valid_bic(it)));
-        if (has_identifier && fields.len() >= required_count) || is_data_row(&required_texts) {
+            texts.iter().any(|it| is_valid_isin(it) || (texts.len() > 1 && is_valid_bic(it)));
+        if (has_identifier && texts.len() >= required_count) || is_data_row(&required_texts) {
             return Err(build_error(
                 "a data row precedes the header; move the header up, or remove this row if it is a \
                  title",

@@ -97,7 +97,21 @@ class _EncodedTrade(msgspec.Struct, gc=False):
     amount: str
 
 
+def _check_trade_fields(trade: object) -> None:
+    """Refuse an object with a field that the request would drop, such as a subclass of `Trade`."""
+    if not isinstance(trade, Trade):
+        raise TypeError(f"a trade must be a kairn.Trade, not {type(trade).__name__}")
+    unknown_fields = [it for it in trade.__struct_fields__ if it not in Trade.__struct_fields__]
+    if unknown_fields:
+        raise TypeError(
+            f"{type(trade).__name__} has the unknown fields {unknown_fields}, which Kairn would "
+            "not act on; pass a kairn.Trade"
+        )
+
+
 def _encode_trade(trade: Trade) -> _EncodedTrade:
+    if type(trade) is not Trade:
+        _check_trade_fields(trade)
     return _EncodedTrade(
         trade.trade_id,
         trade.trade_date,

@@ -46,7 +46,7 @@ def check_date(name: str, value: date) -> date:
 
 # `Trade` and `TradeResult` come in millions. As structs that the garbage collector does not track,
 # they take a fraction of the time of a dataclass; see journal/interfaces.md.
-class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_fields=True):
     """A trade to submit. `trade_date` and `trade_id` identify it; `amount` is the total cash."""
 
     trade_id: str

@@ -42,6 +42,7 @@ mod trade_decoder;
 mod trade_references;
 mod trades;
 pub mod types;
+mod unknown_input;
 
 pub use client::{ApiClient, ApiClientError};
 pub(crate) use server::bind_api;

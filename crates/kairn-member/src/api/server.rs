@@ -29,6 +29,7 @@ use super::{
     responses::{ResponseLimit, encode_json, limit_responses},
     standby, statements, submission, trades,
     types::ErrorBody,
+    unknown_input::refuse_unknown_input,
 };
 use crate::ApiConfig;
 
@@ -98,11 +99,16 @@ pub fn build_openapi() -> openapi::OpenApi {
 
 fn create_router(state: Arc<ApiState>, token: Token) -> Router {
     let authentication = middleware::from_fn_with_state(token, require_token);
+    let specification = Arc::new(build_openapi());
     let protected_routes =
         create_protected_routes(state.read_responses.clone(), state.projection_responses.clone())
+            .route_layer(middleware::from_fn_with_state(
+                specification.clone(),
+                refuse_unknown_input,
+            ))
             .route_layer(middleware::from_fn_with_state(state.clone(), record_request_start));
     let routes = create_public_routes().merge(protected_routes.route_layer(authentication));
-    let document = Bytes::from(encode_json(&build_openapi()));
+    let document = Bytes::from(encode_json(&*specification));
     Router::from(routes.with_state(state))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(create_page_routes(

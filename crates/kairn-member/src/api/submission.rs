@@ -48,6 +48,9 @@ pub(super) const FIRST_TOKEN_HEADER: &str = "First-Order-Token";
 const UNBUDGETED_BYTES: usize = 256 << 10;
 /// How long a request waits for room in a full outbox, or for earlier submissions.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
+/// The ledger has one rejection for both ends of its window, whose text is meant for a past date.
+const FUTURE_DATE_REASON: &str =
+    "trade_date is in the future; use the day on which the trade was made, not its settlement date";
 /// The most bytes of an invalid trade id that its result repeats.
 const MAX_ECHOED_ID_BYTES: usize = 128;
 
@@ -133,7 +136,8 @@ pub(super) async fn submit_trades(
         let shared = Arc::new((rows, answers));
         let jobs = stream::iter(chunk_starts).map(move |start| {
             let (shared, environment) = (shared.clone(), environment.clone());
-            let encode = move || Ok(encode_json(&shared.0.describe_chunk(start, &shared.1)));
+            let today = TradeDate::from_time_ms(environment.get_time_ms());
+            let encode = move || Ok(encode_json(&shared.0.describe_chunk(start, &shared.1, today)));
             async move { environment.run_blocking(encode).await }
         });
         jobs.buffered(MAX_CONCURRENT_JOBS)
@@ -284,7 +288,12 @@ impl Rows {
         self
     }
 
-    fn describe_chunk(&self, start: usize, answers: &Answers) -> Vec<TradeResult> {
+    fn describe_chunk(
+        &self,
+        start: usize,
+        answers: &Answers,
+        today: TradeDate,
+    ) -> Vec<TradeResult> {
         let describe_row = |row: &Result<usize, Box<InvalidRow>>| {
             let mut result = TradeResult {
                 trade_id: String::new(),
@@ -296,8 +305,9 @@ impl Rows {
             };
             match row {
                 Ok(trade_index) => {
-                    result.trade_id = self.trades[*trade_index].trade_id.as_str().to_owned();
-                    fill_result(&mut result, answers, *trade_index);
+                    let trade = &self.trades[*trade_index];
+                    result.trade_id = trade.trade_id.as_str().to_owned();
+                    fill_result(&mut result, answers, *trade_index, trade.trade_date > today);
                 }
                 Err(row) => {
                     (result.trade_id, result.reason) =
@@ -313,7 +323,7 @@ impl Rows {
     }
 }
 
-fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) {
+fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize, is_future: bool) {
     let Answers { progress, queue_reason, unknown_indexes } = answers;
     if unknown_indexes.contains(&trade_index) {
         (result.status, result.reason) =
@@ -334,6 +344,9 @@ fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) 
         Some(TradeAck::Accepted(number) | TradeAck::Duplicate(number)) => {
             (result.batch_id, result.trade_number) =
                 (Some(number.batch_id().0), Some(U64(number.0)));
+        }
+        Some(TradeAck::Rejected(TradeRejection::DateOutsideWindow)) if is_future => {
+            result.reason = Some(FUTURE_DATE_REASON.to_owned());
         }
         Some(TradeAck::Rejected(rejection)) => result.reason = Some(rejection.to_string()),
         None => {

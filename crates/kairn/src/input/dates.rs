@@ -1,24 +1,24 @@
-//! Recognises a date in a column of unknown meaning.
+//! Recognises a date in a title.
 
+use jiff::civil::Date;
 use kairn_protocol::{TradeDate, parse_trade_date};
 
-/// Returns the earliest date that `text` can mean: `2027-03-01`, `2027/3/1`, `1.3.2027` or
-/// `3/1/2027`, with or without a time. Eight digits are not a date, because many ids have that form.
-pub(super) fn parse_earliest_date(text: &str) -> Option<TradeDate> {
-    let mut parts = text.split([' ', 'T']).next()?.split(['-', '/', '.']);
-    let (Some(first), Some(second), Some(third), None) =
-        (parts.next(), parts.next(), parts.next(), parts.next())
-    else {
+#[rustfmt::skip]
+const DATE_FORMATS: [&str; 10] = [
+    "%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%Y%m%d", "%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y",
+    "%m-%d-%Y", "%d-%b-%Y",
+];
+
+/// Returns the earliest and the latest date that `word` can mean, with or without a time.
+pub(super) fn parse_date_range(word: &str) -> Option<(TradeDate, TradeDate)> {
+    let word = word.trim_matches(|it: char| !it.is_alphanumeric());
+    let time_start = word.rsplit_once('T').filter(|(_, time)| time.contains(':'));
+    let word = time_start.map_or(word, |(date, _)| date);
+    // Without separators, a shorter number would also parse.
+    if word.len() < "YYYYMMDD".len() {
         return None;
-    };
-    let parse_date = |year: &str, month: &str, day: &str| {
-        parse_trade_date(&format!("{year}-{month:0>2}-{day:0>2}")).ok()
-    };
-    match first.len() {
-        4 => parse_date(first, second, third),
-        _ => parse_date(third, second, first)
-            .into_iter()
-            .chain(parse_date(third, first, second))
-            .min(),
     }
+    let dates = DATE_FORMATS.iter().filter_map(|format| Date::strptime(format, word).ok());
+    let dates = Vec::from_iter(dates.filter_map(|date| parse_trade_date(&date.to_string()).ok()));
+    Some((*dates.iter().min()?, *dates.iter().max()?))
 }

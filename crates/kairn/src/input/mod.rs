@@ -1,30 +1,34 @@
 //! Reads the CSV file of a command, so that the command does only what the file says.
 //!
-//! A file is refused whole, before anything is sent, if a row is malformed, repeats the key of
-//! another, or has an extra column that contradicts it, or if a control total does not match.
+//! A file is refused whole, before anything is sent, if it has a column that is neither in the command's
+//! schema nor declared by the user, if a row is malformed or repeats the key of another, if a title
+//! contradicts the rows, or if the file may be truncated.
 
-mod columns;
 mod dates;
-mod instruction_flags;
-mod price;
-mod title_labels;
+mod header;
+mod mapping;
+pub mod schemas;
+mod titles;
 mod totals;
 
 use std::{
     fmt::Display,
     hash::{BuildHasher, Hash},
-    io::Cursor,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use anyhow::bail;
+use anyhow::anyhow;
 use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashMap};
-use kairn_table::{DataRowPredicate, InputError, Row, Table};
+use kairn_platform::Environment;
+use kairn_protocol::TradeDate;
+use kairn_table::{InputError, Row, Table};
 
-use columns::ExtraColumns;
-pub use columns::{Direction, Terms};
-use totals::{Cell, ControlTotal};
+use header::Header;
+use mapping::Mapping;
+use schemas::{ColumnKind, Schema};
+use titles::{TitleContext, Titles};
+use totals::ControlTotal;
 pub use totals::{Totals, is_total_label};
 
 /// The most errors that the refusal of a file lists.
@@ -38,25 +42,30 @@ pub struct FileArgs {
     /// Refuse the file unless its amounts add up to this, in minor units
     #[arg(long, value_name = "AMOUNT", requires = "file")]
     expected_total: Option<u128>,
-    /// Do not check this extra column or title row. May be repeated
+    /// Skip this column or title, which would otherwise refuse the file. May be repeated
     #[arg(long = "ignore-column", value_name = "NAME", requires = "file")]
     ignored_columns: Vec<String>,
+    /// A TOML file that says which columns to rename, which to ignore, and which must have one of a
+    /// list of values
+    #[arg(long, value_name = "FILE", requires = "file")]
+    mapping: Option<PathBuf>,
 }
 
 /// One parsed row of a file.
 pub trait Record: Send + 'static {
-    const REQUIRED_COLUMNS: &[&str];
-    const OPTIONAL_COLUMNS: &[&str] = &[];
     /// What an error calls the result of [`Self::get_key`].
     const KEY_NAME: &str;
-    const IS_DATA_ROW: DataRowPredicate = |_| false;
-    /// Whether control totals cover the extra columns, because the command reads no amount itself.
-    const HAS_EXTRA_TOTALS: bool = false;
 
     /// Returns a value that no other row of the file may have, if the row has one.
     fn get_key(&self) -> Option<impl Eq + Hash>;
 
-    fn get_terms(&self) -> Terms<'_>;
+    /// Returns what the row adds to the sums that control totals are compared with.
+    fn get_totals(&self) -> Totals;
+
+    /// Returns the date of the row's trade, even if the row does not state it.
+    fn get_trade_date(&self) -> Option<TradeDate> {
+        None
+    }
 }
 
 /// The rows of a file that passed every check.
@@ -68,102 +77,102 @@ pub struct Records<T> {
 }
 
 enum ParsedRow<T> {
-    /// With the hash of its key, the number of its columns that request the instruction, and its sums.
-    Record(T, Option<u64>, u32, Totals),
+    Record { record: T, key_hash: Option<u64>, ends_in_open_number: bool },
     Totals(Vec<ControlTotal>),
 }
 
-/// The contents of a file, which is read only once because it may be a pipe.
+/// A file whose header has passed. Its contents are read only once, because it may be a pipe.
 pub struct InputFile {
     name: String,
     bytes: Bytes,
+    schema: &'static Schema,
+    mapping: Mapping,
+    header: Header,
+    /// Those of the options.
+    control_totals: Vec<ControlTotal>,
 }
 
 impl InputFile {
-    pub fn load(path: &Path) -> Result<Self, InputError> {
+    pub fn load(path: &Path, schema: &'static Schema, args: &FileArgs) -> anyhow::Result<Self> {
+        let mapping = Mapping::load(args.mapping.as_deref(), &args.ignored_columns, schema)?;
         let name = path.display().to_string();
         let bytes = std::fs::read(path).map_err(|error| InputError::new(&name, None, error))?;
-        Ok(Self { name, bytes: bytes.into() })
+        let bytes = Bytes::from(bytes);
+        let table = header::open_table(&name, bytes.clone(), schema, &mapping)
+            .map_err(|error| build_refusal([error]))?;
+        let header = Header::check(&table, schema, &mapping).map_err(|cause| {
+            build_refusal([InputError::new(&name, Some(table.get_header_line()), cause)])
+        })?;
+        let control_totals = ControlTotal::from_options(args.expected_count, args.expected_total);
+        Ok(Self { name, bytes, schema, mapping, header, control_totals })
     }
 
-    pub fn open_table<T: Record>(&self) -> Result<Table, InputError> {
-        let source = Cursor::new(self.bytes.clone());
-        Table::from_reader(
-            &self.name,
-            source,
-            T::REQUIRED_COLUMNS,
-            T::OPTIONAL_COLUMNS,
-            T::IS_DATA_ROW,
-        )
-    }
-
-    /// Returns whether [`Self::read_records`] needs each row's trade to check the extra columns.
-    pub fn has_trade_terms<T: Record>(
-        &self,
-        args: &FileArgs,
-        currency: &str,
-    ) -> Result<bool, InputError> {
-        let table = self.open_table::<T>()?;
-        Ok(ExtraColumns::new(&table, &args.ignored_columns, currency).has_trade_terms())
+    pub fn open_table(&self) -> Result<Table, InputError> {
+        header::open_table(&self.name, self.bytes.clone(), self.schema, &self.mapping)
     }
 
     pub fn build_error(&self, line: u64, cause: impl Display) -> InputError {
         InputError::new(&self.name, Some(line), cause)
     }
 
+    fn parse_titles(&self, table: &Table, currency: &str) -> anyhow::Result<Titles> {
+        let Self { name: file_name, schema, mapping, .. } = self;
+        let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+        let context = TitleContext { file_name, schema, mapping, currency, today };
+        Titles::parse(table.get_title_rows(), &context).map_err(build_refusal)
+    }
+
+    /// Returns whether [`Self::read_records`] compares a title with [`Record::get_trade_date`].
+    pub fn has_title_dates(&self, currency: &str) -> anyhow::Result<bool> {
+        Ok(self.parse_titles(&self.open_table()?, currency)?.has_dates())
+    }
+
     /// `currency` is the network's.
     pub fn read_records<T: Record>(
         self,
-        args: &FileArgs,
         currency: &str,
         parse_record: impl Fn(Row) -> Result<T, InputError> + Send + Sync + 'static,
     ) -> anyhow::Result<Records<T>> {
-        let table = self.open_table::<T>()?;
-        let extra_columns = ExtraColumns::new(&table, &args.ignored_columns, currency);
-        let mut control_totals =
-            ControlTotal::from_options(args.expected_count, args.expected_total);
-        for title in extra_columns.iter_titles() {
-            let totals = ControlTotal::from_title(title, currency);
-            control_totals.extend(totals.map_err(|cause| self.build_error(title.line, cause))?);
-        }
+        let table = self.open_table()?;
+        let mut titles = self.parse_titles(&table, currency)?;
+        let Self { name, bytes, schema, header, mut control_totals, .. } = self;
+        control_totals.append(&mut titles.control_totals);
+        let last_field = table.get_header_fields().last().expect("a header has a required column");
+        let last_name = last_field.name.clone();
+        let last_kind = last_field.column.map_or(ColumnKind::Text, |it| schema.columns[it].kind);
+        let date_column = schema.find_column("trade_date");
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
-            let iter_cells = || {
-                let optional_columns = (T::REQUIRED_COLUMNS.len()..).zip(T::OPTIONAL_COLUMNS);
-                let optional_cells = optional_columns.map(|(index, name)| {
-                    let text = String::from_utf8_lossy(row.get_bytes(index)).into_owned();
-                    Cell { name, measure: None, text }
-                });
-                let get_cells = || extra_columns.iter_cells(row).chain(optional_cells);
-                T::HAS_EXTRA_TOTALS.then(get_cells).into_iter().flatten()
-            };
-            if let Some(totals) =
-                ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS, iter_cells())?
-            {
+            if let Some(totals) = ControlTotal::from_total_row(row, schema)? {
                 return Ok(ParsedRow::Totals(totals));
             }
+            header.check_row(row)?;
             let record = parse_record(row)?;
-            let terms = record.get_terms();
-            let request_count = extra_columns.check_row(row, &terms)?;
-            let sums = Totals::from_row(&terms, iter_cells());
+            let is_date_stated =
+                date_column.is_some_and(|column| !row.get_bytes(column).trim_ascii().is_empty());
+            titles.check_row(row, record.get_trade_date(), is_date_stated)?;
             let key_hash = record.get_key().map(|key| hasher.hash_one(key));
-            Ok(ParsedRow::Record(record, key_hash, request_count, sums))
+            Ok(ParsedRow::Record {
+                record,
+                key_hash,
+                ends_in_open_number: row.ends_in_open_number(),
+            })
         };
 
         let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
-        let (mut key_hashes, mut request_counts) = (Vec::new(), Vec::new());
+        let (mut key_hashes, mut open_number_line) = (Vec::new(), None);
         let mut totals = Totals::default();
         for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
             if rows.is_empty() {
                 // Growing by doubling would copy every row, and touch twice the memory.
-                let block_count = self.bytes.len() / block.end_byte_offset.max(1) as usize + 1;
+                let block_count = bytes.len() / block.end_byte_offset.max(1) as usize + 1;
                 rows.reserve(block.values.len() * (block_count + block_count / 8));
             }
             for (line, parsed) in block.values {
                 match parsed {
-                    Ok(ParsedRow::Record(record, key_hash, request_count, sums)) => {
-                        totals += sums;
-                        request_counts.push(request_count);
+                    Ok(ParsedRow::Record { record, key_hash, ends_in_open_number }) => {
+                        totals += record.get_totals();
+                        open_number_line = ends_in_open_number.then_some(line);
                         key_hashes.extend(key_hash);
                         rows.push(record);
                         lines.push(line);
@@ -179,29 +188,40 @@ impl InputFile {
         }
         report_errors(errors.into_iter())?;
 
-        // In a file that marks some rows, an unmarked row is not meant.
-        let max_count = request_counts.iter().max();
-        let unmarked = request_counts.iter().zip(&lines).filter(|it| Some(it.0) != max_count);
-        report_errors(unmarked.map(|(_, line)| {
-            let cause = "an extra column requests the instruction for other rows, but not for this \
-                one; remove the row, or pass --ignore-column with the name of that column";
-            self.build_error(*line, cause)
-        }))?;
-
         // Sorting the hashes takes a tenth of the time of a table of the keys.
         key_hashes.sort_unstable();
         if key_hashes.windows(2).any(|pair| pair[0] == pair[1]) {
             report_errors(find_repeated_keys(&rows).map(|(index, first_index)| {
                 let cause = format!("repeats the {} of line {}", T::KEY_NAME, lines[first_index]);
-                self.build_error(lines[index], cause)
+                InputError::new(&name, Some(lines[index]), cause)
             }))?;
         }
 
         report_errors(control_totals.iter().filter_map(|control| {
-            Some(InputError::new(&self.name, control.line, control.check_totals(&totals).err()?))
+            Some(InputError::new(&name, control.line, control.check_totals(&totals).err()?))
         }))?;
+        if open_number_line.is_some()
+            && last_kind != ColumnKind::SelfChecking
+            && !control_totals.iter().any(|control| control.confirms_column(last_kind))
+        {
+            let cause = describe_possible_truncation(&last_name, last_kind);
+            return Err(build_refusal([InputError::new(&name, open_number_line, cause)]));
+        }
         Ok(Records { rows, lines, totals })
     }
+}
+
+fn describe_possible_truncation(column_name: &str, kind: ColumnKind) -> String {
+    let control_total = match kind {
+        ColumnKind::Amount => "--expected-total AMOUNT",
+        ColumnKind::Quantity => "a title row \"Total quantity: N\"",
+        ColumnKind::Text | ColumnKind::SelfChecking => "--expected-count N",
+    };
+    format!(
+        "the last row ends in a number without a line end, so the file may have been cut inside \
+         its {column_name:.80}, as from 125000 to 125. If the file is complete, add a line end, or \
+         confirm it with a control total, such as {control_total}"
+    )
 }
 
 /// Returns the index of each row whose key an earlier row has, and the index of the first such row.
@@ -213,12 +233,16 @@ fn find_repeated_keys<T: Record>(rows: &[T]) -> impl Iterator<Item = (usize, usi
     })
 }
 
-/// Fails with the first of `errors`, one per line, unless there is none.
-fn report_errors(mut errors: impl Iterator<Item = InputError>) -> anyhow::Result<()> {
+/// Fails with [`build_refusal`], unless there is no error.
+fn report_errors(errors: impl Iterator<Item = InputError>) -> anyhow::Result<()> {
+    let mut errors = errors.peekable();
+    if errors.peek().is_some() { Err(build_refusal(errors)) } else { Ok(()) }
+}
+
+/// Lists the first of `errors`, one per line.
+fn build_refusal(errors: impl IntoIterator<Item = InputError>) -> anyhow::Error {
+    let mut errors = errors.into_iter();
     let listed: Vec<_> = errors.by_ref().take(MAX_LISTED_ERRORS).map(|it| it.to_string()).collect();
-    if listed.is_empty() {
-        return Ok(());
-    }
     let omission = if errors.next().is_some() { "further errors are not listed; " } else { "" };
-    bail!("{}\n{omission}the file was refused, and nothing was sent", listed.join("\n"))
+    anyhow!("{}\n{omission}the file was refused, and nothing was sent", listed.join("\n"))
 }

@@ -2,20 +2,21 @@
 
 use std::{fmt, ops::AddAssign};
 
-use kairn_protocol::parse_amount;
-use kairn_table::{InputError, Row, normalize_name};
+use kairn_table::{InputError, Row, normalize_name, parse_quantity};
 use serde::Serialize;
 
 use super::{
-    columns::{Terms, Title, split_words},
-    dates::parse_earliest_date,
+    dates::parse_date_range,
+    schemas::{ColumnKind, ColumnUsage, Schema},
 };
 
 /// The labels of a row of totals, normalised.
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "grandtotal", "controltotal", "sum"];
 
 pub fn is_total_label(text: &str) -> bool {
-    TOTAL_LABELS.contains(&normalize_name(text).as_str())
+    // Most ids have a digit, and take no allocation.
+    !text.contains(|it: char| it.is_ascii_digit())
+        && TOTAL_LABELS.contains(&normalize_name(text).as_str())
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -35,23 +36,8 @@ fn serialize_as_string<S: serde::Serializer>(
 }
 
 impl Totals {
-    pub fn from_terms(terms: &Terms) -> Self {
-        Self::from_row(terms, std::iter::empty())
-    }
-
-    /// A term that `terms` lacks is taken from `cells`, because an instruction's trade may have settled.
-    pub(super) fn from_row<'a>(terms: &Terms, cells: impl Iterator<Item = Cell<'a>>) -> Self {
-        let (mut amount, mut quantity) = (terms.amount, terms.quantity);
-        for Cell { measure, text, .. } in cells {
-            let term = match measure {
-                Some(Measure::Amount) => &mut amount,
-                Some(Measure::Quantity) => &mut quantity,
-                _ => continue,
-            };
-            *term = term.or(parse_amount(&text).ok());
-        }
-        let [total_amount, total_quantity] = [amount, quantity].map(|it| it.unwrap_or(0).into());
-        Self { row_count: 1, total_amount, total_quantity }
+    pub fn from_row(amount: u64, quantity: u64) -> Self {
+        Self { row_count: 1, total_amount: amount.into(), total_quantity: quantity.into() }
     }
 }
 
@@ -69,29 +55,49 @@ impl fmt::Display for Totals {
     }
 }
 
-/// A value in an extra column.
-pub(super) struct Cell<'a> {
-    pub(super) name: &'a str,
-    pub(super) measure: Option<Measure>,
-    pub(super) text: String,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Measure {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Measure {
     RowCount,
     Amount,
     Quantity,
 }
 
-/// `label` is normalised.
-fn parse_measure(label: &str) -> Option<Measure> {
-    match label {
+impl Measure {
+    fn from_kind(kind: ColumnKind) -> Option<Self> {
+        match kind {
+            ColumnKind::Amount => Some(Self::Amount),
+            ColumnKind::Quantity => Some(Self::Quantity),
+            ColumnKind::Text | ColumnKind::SelfChecking => None,
+        }
+    }
+}
+
+/// Returns the words of `label` in lower case, without the currency and the zone of a preceding time.
+fn list_label_words(label: &str, currency: &str) -> Vec<String> {
+    let words = label.split(|it: char| !it.is_alphanumeric()).map(str::to_lowercase);
+    let is_skipped =
+        |word: &str| word.eq_ignore_ascii_case(currency) || matches!(word, "" | "in" | "z" | "utc");
+    words.filter(|word| !is_skipped(word)).collect()
+}
+
+/// Returns whether the text after the last number of `label` is that of a control total.
+pub(super) fn is_control_label(label: &str, currency: &str) -> bool {
+    let label = label.rsplit(char::is_numeric).next().unwrap_or_default();
+    parse_measure(&list_label_words(label, currency)).is_some()
+}
+
+fn parse_measure(words: &[String]) -> Option<Measure> {
+    match &*words.concat() {
         "count" | "rowcount" | "recordcount" | "tradecount" | "rows" | "records"
         | "numberofrecords" | "numberoftrades" | "numberofrows" | "totalrows" | "totalrecords"
         | "totaltrades" | "totalcount" | "nboftxs" => Some(Measure::RowCount),
         "total" | "totals" | "sum" | "totalamount" | "grandtotal" | "controltotal"
         | "controlsum" | "ctrlsum" => Some(Measure::Amount),
         "totalquantity" | "totalqty" => Some(Measure::Quantity),
+        // One word may precede a count, such as the zone of a time: `10:00 CET Records: 3`.
+        _ if matches!(words, [_, last] if last == "records" || last == "rows") => {
+            Some(Measure::RowCount)
+        }
         _ => None,
     }
 }
@@ -124,88 +130,79 @@ impl ControlTotal {
             .collect()
     }
 
-    /// Reads each `Total: 125007`, `Total EUR 125007` or `Total amount (EUR),125007` of `title`. A
+    /// Reads each `Total: 125007`, `Total EUR 125007` or `Total amount (EUR),125007` of the title `text`. A
     /// title that states a total in any other form is an error, because the user relies on its check.
-    pub(super) fn from_title(title: &Title, currency: &str) -> Result<Vec<Self>, String> {
-        let Title { name, value, line } = title;
-        let text = if name == value { name.clone() } else { format!("{name} {value}") };
+    pub(super) fn from_title(
+        text: &str,
+        line: u64,
+        currency: &str,
+    ) -> Result<Vec<Self>, &'static str> {
         let is_suffix = |it: char| it.is_whitespace() || "€£$¥:,;|".contains(it);
-        let (mut totals, mut remaining, mut has_unknown_label) = (Vec::new(), &*text, false);
+        let (mut totals, mut remaining, mut has_unknown_label) = (Vec::new(), text, false);
         while let Some((label, number, rest)) = split_first_number(remaining) {
             remaining = rest;
             let number = number.trim_end_matches(currency).trim_end_matches(is_suffix);
-            let mut words = split_words(label);
-            words.retain(|word| {
-                !word.eq_ignore_ascii_case(currency) && !matches!(&**word, "in" | "z" | "utc")
-            });
-            // Other words may precede a count, such as the zone of a time: `10:00 CET Records: 3`.
-            let is_count_label = label.trim_end().ends_with(':')
-                && words.last().is_some_and(|it| matches!(&**it, "records" | "rows"));
-            let measure =
-                parse_measure(&words.concat()).or(is_count_label.then_some(Measure::RowCount));
-            if let Some(measure) = measure {
+            let words = list_label_words(label, currency);
+            if let Some(measure) = parse_measure(&words) {
                 let sign = if label.ends_with('-') { "-" } else { "" };
                 totals.push(Self {
                     measure,
                     expected: format!("{sign}{number}"),
-                    line: Some(*line),
+                    line: Some(line),
                 });
                 continue;
             }
             has_unknown_label |= words.iter().any(|it| is_total_label(it) || it == "count");
             let mut tokens = number.split_whitespace().map(|it| it.trim_end_matches(is_suffix));
             let is_date = tokens.all(|token| {
-                parse_earliest_date(token).is_some() || !token.contains(char::is_numeric)
+                parse_date_range(token).is_some() || !token.contains(char::is_numeric)
             });
             if has_unknown_label && !is_date {
-                return Err(format!(
-                    "{text:.80} may be a control total, but would not be checked; write it as \
-                     Count, Total or Total quantity, or pass --ignore-column \"{name:.80}\""
-                ));
+                return Err(
+                    "may be a control total, but would not be checked, because its label is \
+                    not Count, Total or Total quantity",
+                );
             }
         }
         Ok(totals)
     }
 
-    /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums. `extra_cells` are further sums.
-    pub(super) fn from_total_row<'a>(
+    /// Returns `None` unless the required columns hold nothing but a label such as `Total`, and sums.
+    pub(super) fn from_total_row(
         row: Row,
-        columns: &[&str],
-        extra_cells: impl Iterator<Item = Cell<'a>>,
+        schema: &Schema,
     ) -> Result<Option<Vec<Self>>, InputError> {
-        let (mut totals, mut has_label) = (Vec::new(), false);
-        for (column, name) in columns.iter().enumerate() {
-            let text = row.get_text(column)?;
-            let measure = match *name {
-                _ if text.is_empty() => continue,
-                "amount" | "limit" => Measure::Amount,
-                "quantity" => Measure::Quantity,
-                _ if is_total_label(text) => {
-                    has_label = true;
-                    continue;
+        let (mut totals, mut has_label, mut unchecked_column) = (Vec::new(), false, None);
+        for (index, column) in schema.columns.iter().enumerate() {
+            let text = row.get_text(index)?;
+            match Measure::from_kind(column.kind) {
+                _ if matches!(text, "" | "-") => {}
+                Some(measure) => {
+                    let line = Some(row.get_line());
+                    totals.push(Self { measure, expected: text.to_owned(), line });
                 }
-                _ => return Ok(None),
-            };
-            totals.push(Self { measure, expected: text.to_owned(), line: Some(row.get_line()) });
-        }
-        if !has_label {
-            return Ok(None);
-        }
-        let mut unchecked_cell = None;
-        for cell in extra_cells {
-            if let Some(measure) = cell.measure {
-                totals.push(Self { measure, expected: cell.text, line: Some(row.get_line()) });
-            } else if cell.text.contains(char::is_numeric) {
-                unchecked_cell.get_or_insert(cell);
+                None if is_total_label(text) && column.usage == ColumnUsage::Required => {
+                    has_label = true;
+                }
+                None if column.usage == ColumnUsage::Required => return Ok(None),
+                None if text.contains(char::is_numeric) => unchecked_column = Some(index),
+                None => {}
             }
         }
-        match unchecked_cell.filter(|_| totals.is_empty()) {
-            Some(Cell { name, text, .. }) => Err(row.build_error(format!(
-                "{text:.80} may be a control total, but would not be checked; name its column amount \
-                 or quantity, or pass --ignore-column \"{name:.80}\""
-            ))),
-            None => Ok(Some(totals)),
+        match unchecked_column.filter(|_| has_label && totals.is_empty()) {
+            Some(index) => Err(row.build_field_error(
+                index,
+                "may be a control total, but would not be checked; move it to the column amount or \
+                 quantity",
+            )),
+            None => Ok(has_label.then_some(totals)),
         }
+    }
+
+    /// Returns whether this total, if it matches, confirms the last value of a file, which is of `kind`.
+    /// Only a sum confirms a number: the row count is the same for `125` and `125000`.
+    pub(super) fn confirms_column(&self, kind: ColumnKind) -> bool {
+        Measure::from_kind(kind).is_none_or(|measure| measure == self.measure)
     }
 
     pub(super) fn check_totals(&self, totals: &Totals) -> Result<(), String> {
@@ -214,7 +211,9 @@ impl ControlTotal {
             Measure::Amount => ("total amount", totals.total_amount),
             Measure::Quantity => ("total quantity", totals.total_quantity),
         };
-        if self.expected.parse() == Ok(actual) {
+        let is_equal_quantity = self.measure == Measure::Quantity
+            && parse_quantity(&self.expected).is_ok_and(|expected| u128::from(expected) == actual);
+        if self.expected.parse() == Ok(actual) || is_equal_quantity {
             return Ok(());
         }
         Err(format!(

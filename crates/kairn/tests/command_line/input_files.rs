@@ -19,89 +19,156 @@ fn assert_no_trade_is_pending(workspace: &Workspace) {
 }
 
 #[test]
-fn a_column_that_contradicts_its_trade_refuses_the_file() {
+fn an_undeclared_column_or_a_malformed_name_refuses_the_file() {
     let workspace = Workspace::start_trading_network("");
-    let today = workspace.trade_date.to_string();
-    let columns = [
-        ("currency", "USD", "eur"),
-        ("Sttlm Ccy", "US Dollar", "€"),
-        ("Währung", "CHF", "EUR"),
-        ("Settlement Date", "2140-01-02", &*today),
-        ("SettlDate", "21400102", "20200102"),
-        ("value_date", "T+2", "T+0"),
-        ("Valuta", "2140-01-02", &*today),
-        ("Lieferung", "2.1.2140", "2.1.2020"),
-        ("Date", "2020-01-02", &*today),
-        ("Side", "SELL", "Buy"),
-        ("B/S", "S", "B"),
-        ("type", "Sale", "bond"),
-        ("trade_type", "Repo", "outright"),
-        ("status", "settled", "Matched"),
-        ("OrdStatus", "CXL", "filled"),
-        ("is_cancelled", "TRUE", "FALSE"),
-        ("Hold Indicator", "Y", ""),
-        ("matched", "no", "yes"),
-        ("payment_type", "FREE", "APMT"),
-        ("Settlement Type", "FoP", "DvP"),
-        ("price", "125.00", "1.25"),
-        ("Unit Price", "126", "125"),
-        ("Cancelled (Y/N)", "Y", "N"),
-        ("Price [EUR]", "12.50", "1.25"),
-        ("Value Date (YYYYMMDD)", "21400102", "20200102"),
-        ("Date (Value)", "2140-01-02", "2020-01-02"),
-        ("Type (Buy/Sell)", "Sell", "Buy"),
-        ("Approved (DD/MM/YYYY)", "02/01/2140", "02/01/2020"),
-        ("Net Amount", "1260", "1250"),
-        ("Qty", "11", "10"),
-        ("counterparty", "OTHRDEFF", "SELLFRPPXXX"),
-        ("security", "AU0000XVGZA3", "Apple Inc."),
-        ("note", "Cancelled", "replaces a cancelled order"),
-    ];
     let trade = format_trade(&workspace, "T1");
-    for (name, value, _) in columns {
-        workspace.write_file("trades.csv", &format!("{TRADES_HEADER},{name}\n{trade},{value}\n"));
-        workspace.expect_error(SUBMIT, 1, &format!("line 2: {name} is \"{value}\", but"));
-    }
-    for title in ["Currency: USD", "Settlement date,2140-01-02", "All amounts in GBP"] {
-        workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
-        workspace.expect_error(SUBMIT, 1, "nothing was sent");
-    }
-    for (title, label) in [
-        ("Desk:,Rates,Settlement date:,2140-01-02,,,", "Settlement date"),
-        ("Desk,Rates,Settlement date,2140-01-02", "Settlement date"),
-        ("Count: 1; Value date: 2140-01-02", "Value date"),
-        ("Trades (value date 2.1.2140)", "Trades value date"),
-        ("Desk: Rates | Status: cancelled", "Status"),
-        ("Desk:,,Side:,sell", "Side"),
-        ("Desk=Rates Side=sell", "Side"),
-        ("Zero coupon bonds (value date\u{a0}2140-01-02)", "Zero coupon bonds value date"),
-        ("Date (settlement): 2140-01-02", "Date (settlement)"),
-        ("Desk:,Rates,Status:,Cancelled at 12:30", "Status"),
-        ("Desk:,,Status: cancelled", "Status"),
-        ("Desk: Rates / Value date: 09-Feb-2140", "Rates / Value date"),
-        ("Desk,Rates,Settlement date,T+2", "Settlement date"),
+    for (names, values, options, expected) in [
+        (
+            ",Action,HldInd",
+            ",Cancel Buy,true",
+            "",
+            r#"line 1: unknown columns "Action", "HldInd"; "#,
+        ),
+        (",Action,HldInd", ",Buy,", "--ignore-column action", r#"unknown column "HldInd"; "#),
+        (",Счёт,Отмена", ",1,Y", "--ignore-column счёт", r#"unknown column "Отмена"; "#),
+        (",#,?", ",1,Y", "--ignore-column #", r#"unknown column "?"; "#),
+        (",,note", ",void,a", "--ignore-column note", "line 2: column 8 has no name"),
+        (",", ",void", "", "line 2: the row has 8 fields"),
+        (",Amount", ",7", "", r#"column amount twice, as "amount" and "Amount""#),
+        ("", "", "--ignore-column TradeDate", r#""trade_date" cannot be ignored"#),
     ] {
-        workspace.write_file("trades.csv", &format!("{title}\n{TRADES_HEADER}\n{trade}\n"));
-        workspace.expect_error(SUBMIT, 1, &format!("line 3: {label} is "));
-        workspace.expect_error(&format!("{SUBMIT} --ignore-column Desk"), 1, "nothing was sent");
+        workspace.write_file("trades.csv", &format!("{TRADES_HEADER}{names}\n{trade}{values}\n"));
+        workspace.expect_error(&format!("{SUBMIT} {options}"), 1, expected);
     }
-    workspace.write_file("trades.csv", &format!("{trade}\n{TRADES_HEADER}\n"));
-    workspace.expect_error(SUBMIT, 1, "line 1: a data row precedes the header");
+    let other_trade = format_trade(&workspace, "T2");
+    for (valid, malformed, expected) in [
+        (BUYER, "buyrdeff", r#"line 3: buyer "buyrdeff" is not a BIC"#),
+        (SELLER, "SELL", r#"line 3: seller "SELL" is not a BIC"#),
+        (ISIN, "US0378331006", r#"line 3: isin "US0378331006" is not an ISIN"#),
+        (",10,", ",10.5,", r#"line 3: quantity "10.5" is not an integer"#),
+        (",10,", ",10.000,", r#"line 3: quantity "10.000" is ambiguous"#),
+        (",1250,", ",1250.00,", r#"line 3: amount "1250.00" is not an integer"#),
+    ] {
+        let row = other_trade.replace(valid, malformed);
+        workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{trade}\n{row}\n"));
+        workspace.expect_error(SUBMIT, 1, expected);
+    }
     assert_no_trade_is_pending(&workspace);
 
-    let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
+    let row = trade.replace(",10,", ",10.0,");
+    workspace.write_file("trades.csv", &format!("{TRADES_HEADER},,Note,note\n{row},,a,b\n"));
+    assert_eq!(workspace.get_json(&format!("{SUBMIT} --ignore-column note"))["accepted"], 1);
+    workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{trade}\n"));
+    assert_eq!(workspace.get_json(SUBMIT)["duplicate"], 1);
+
+    let row = other_trade.replace(&workspace.trade_date.to_string(), "2140-01-02");
+    workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{row}\n"));
+    let report = String::from_utf8(workspace.run_command(SUBMIT).stdout).unwrap();
+    assert!(report.contains("is in the future") && !report.contains("settled"), "{report}");
+}
+
+#[test]
+fn a_title_that_may_change_the_rows_refuses_the_file() {
+    let workspace = Workspace::start_trading_network("");
+    let today = workspace.trade_date;
+    let submit = format!("{SUBMIT} --trade-date {today} --ignore-column Desk");
+    let rows =
+        format!("trade_id,buyer,seller,isin,quantity,amount\nT1,{BUYER},{SELLER},{ISIN},1,7");
+    let write_titles =
+        |text: &str| workspace.write_file("trades.csv", &format!("{text}\n{rows}\n"));
+    for (title, expected) in [
+        ("Status: void", "has an unknown label"),
+        ("Storno,ja", "has an unknown label"),
+        ("Desk,Rates,Settlement date,T+2", r#""Settlement date: T+2" has an unknown label"#),
+        ("Desk: Rates | Side: sell", r#""Side: sell" has an unknown label"#),
+        ("Desk:,,Side:,sell", r#""Side: sell" has an unknown label"#),
+        ("Desk=Rates Side=sell", "has an unknown label"),
+        ("Currency: USD", "names USD"),
+        ("All amounts in GBP", "names GBP"),
+        ("Cancellations", "may ask to cancel"),
+        ("Trades on hold", "may ask to hold"),
+        ("Count: 1; Value date: 2140-01-02", "has a date after today"),
+        ("Trades (value date 2.1.2140)", "has a date after today"),
+        ("Due 09-Feb-2140", "has a date after today"),
+        ("Trades of 2020-01-02", "has an earlier date"),
+        ("Trade date: 2020-01-02", "differs from the row's trade date"),
+        ("Quantity: 2", "differs from the row's column"),
+        ("Holds conflicts: false", "differs from the row's column"),
+        (&format_trade(&workspace, "T0"), "line 1: a data row precedes the header"),
+    ] {
+        write_titles(title);
+        workspace.expect_error(&submit, 1, expected);
+    }
+    assert_no_trade_is_pending(&workspace);
+
+    write_titles(&format!(
+        "Holdings and trades, in EUR\nDesk:,Rates,Currency:,EUR\nExported: {today} 12:30 UTC\n\
+         Trade date,{today}\nISIN: {ISIN}\nMaturing 2140-01-02\nhttps://bank.example/trades"
+    ));
+    assert_eq!(workspace.get_json(&format!("{submit} --ignore-column Maturing"))["accepted"], 1);
+}
+
+const MAPPING: &str = r#"
+ignore = ["Comment", "amount"]
+titles = ["Daily export"]
+rename = { "Deal Ref" = "trade_id", Cents = "amount", Nominal = "quantity" }
+require = { Ccy = ["EUR"], Action = ["Buy", "Sell", ""] }
+
+[hold]
+require = { Action = ["Hold"] }
+
+[deposit]
+rename = { "Deal Ref" = "reference" }
+"#;
+
+#[test]
+fn one_mapping_serves_several_commands() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.write_file("bank.toml", MAPPING);
+    let submit = format!("{SUBMIT} --mapping bank.toml --trade-date {}", workspace.trade_date);
     let text = format!(
-        "Trades in EUR\nDesk:,Rates,Status:,,Side:,buy,Maturity:,2140-01-02,Time: 12:30\n\
-         Value date 2.1.2020\nDate (UTC): 2020-01-02\nNext coupon payment date: 2140-01-02\n\
-         Dividend payment date,2140-01-02\nNext value date: 2140-01-02\n\
-         Trades by value date - 1 trade\nReport: Trades to hold: 2\n{TRADES_HEADER},{names},fee_currency,maturity,first_call_date,Ex-Date,\
-         Price (%),Net Amount (EUR),Side (Counterparty),Hold (reason)\n\
-         {trade},{values},USD,2140-01-02,2140-01-02,2140-01-02,99.5,12.50,sell,late"
+        "Daily export 7\nCcy: eur\nDEAL REF,buyer,seller,isin,Nominal,amount,Cents,Action,Comment\n\
+         T1,{BUYER},{SELLER},{ISIN},10,12.50,1250,buy,x\nT2,{BUYER},{SELLER},{ISIN},1,0.07,7,,y\n"
     );
+    for (valid, invalid, expected) in [
+        (",,y", ",Cancel Buy,y", r#"line 5: Action is "Cancel Buy", but the mapping requires"#),
+        ("eur", "JPY", r#"line 2: Ccy is "JPY", but the mapping requires"#),
+        ("Comment", "Account", r#"line 3: unknown column "Account""#),
+        ("Comment", "quantity", r#"quantity twice, as "Nominal" and "quantity""#),
+        ("Daily export", "Storno", "starts with none of the mapping's titles"),
+    ] {
+        workspace.write_file("trades.csv", &text.replace(valid, invalid));
+        workspace.expect_error(&submit, 1, expected);
+    }
     workspace.write_file("trades.csv", &text);
-    let report = workspace
-        .get_json(&format!("{SUBMIT} --ignore-column FeeCurrency --ignore-column NextValueDate"));
-    assert_eq!(report["accepted"], 1);
+    workspace.expect_error(&format!("{submit} --ignore-column ccy"), 1, "contradicts the mapping");
+    assert_no_trade_is_pending(&workspace);
+    assert_eq!(workspace.get_json(&submit)["total_amount"], "1257");
+
+    let hold = format!("hold --file a.csv --mapping bank.toml --as {BUYER}");
+    workspace.write_file("a.csv", "Deal Ref,Action\nT1,Buy\n");
+    workspace.expect_error(&hold, 1, r#"Action is "Buy""#);
+    workspace.write_file("a.csv", "Deal Ref,Action\nT1,Hold\n");
+    assert_eq!(workspace.get_json(&hold)["applied_count"], 1);
+
+    workspace.write_file("a.csv", &format!("member,asset,Cents,Deal Ref\n{BUYER},EUR,5,R1\n"));
+    assert_eq!(workspace.get_json("deposit --file a.csv --mapping bank.toml")["deposit_count"], 1);
+    let repeat = workspace.get_json(&format!("deposit {BUYER} EUR 5 --reference R1"));
+    assert_eq!(repeat["duplicate_count"], 1);
+
+    for (mapping, expected) in [
+        ("ignored = ['a']", "unknown field `ignored`"),
+        ("[deposit]\nskip = ['a']", "[deposit]: unknown field `skip`"),
+        ("rename = { a = 'amuont' }", "names no column"),
+        ("[deposit.rename]\na = 'trade_id'", "names no column"),
+        ("rename = { 'a b' = 'amount', A_B = 'quantity' }", "twice"),
+        ("rename = { a = 'amount' }\nignore = ['A']", "is in ignore, and also"),
+        ("require = { a = ['x'] }\nignore = ['A']", "is in ignore, and also"),
+        ("require = { a = [] }", "has no value"),
+    ] {
+        workspace.write_file("bank.toml", mapping);
+        workspace.expect_error(&submit, 1, expected);
+    }
 }
 
 #[test]
@@ -133,33 +200,38 @@ fn control_totals_reveal_a_truncated_file() {
         format!("trade_id,buyer,seller,isin,quantity,amount\nT1,{parties},1,7\nT2,{parties},2,125");
     for (title, footer, option, expected) in [
         ("", "", "--expected-total 125007", "total amount is 132, but the control total is 125007"),
+        ("", "", "", "line 3: the last row ends in a number without a line end"),
+        ("", "", "--expected-count 2", "may have been cut inside its amount"),
         ("", "", "--expected-count 3", "row count is 2, but the control total is 3"),
         ("Total amount: 125007\n", "", "", "line 1: the total amount is 132"),
         ("Total: EUR 125007\n", "", "", "line 1: the total amount is 132"),
         ("Total (EUR) 125007\n", "", "", "line 1: the total amount is 132"),
-        ("Total value: 125007\n", "", "", "line 1: Total value 125007 may be a control total"),
+        ("Total value: 125007\n", "", "", "may be a control total"),
         ("Total value: 125007 cents\n", "", "", "may be a control total"),
-        ("Total for 2027-01-09 is 125007\n", "", "", "may be a control total"),
-        ("2027-01-09 Total: 125007\n", "", "", "line 1: the total amount is 132"),
-        ("Export 2027-01-09,Count,2,Total,125007\n", "", "", "line 1: the total amount is 132"),
+        ("Total for $D is 125007\n", "", "", "may be a control total"),
+        ("$D Total: 125007\n", "", "", "line 1: the total amount is 132"),
+        ("Export $D,Count,2,Total,125007\n", "", "", "line 1: the total amount is 132"),
         ("Total,132,000,Count,2\n", "", "", "line 1: the total amount is 132"),
         ("File 7,Record count,3\n", "", "", "line 1: the row count is 2"),
-        ("2027-01-09T10:00:00Z Records: 3\n", "", "", "line 1: the row count is 2"),
-        ("2027-01-09 10:00 CET Rows: 3\n", "", "", "line 1: the row count is 2"),
-        ("2027-01-09T10:00:00Z Number of trades: 3\n", "", "", "line 1: the row count is 2"),
-        ("2027-01-09 10:00 UTC Total: 100\n", "", "", "line 1: the total amount is 132"),
+        ("$DT10:00:00Z Records: 3\n", "", "", "line 1: the row count is 2"),
+        ("$D 10:00 CET Rows: 3\n", "", "", "line 1: the row count is 2"),
+        ("$DT10:00:00Z Number of trades: 3\n", "", "", "line 1: the row count is 2"),
+        ("$D 10:00 UTC Total: 100\n", "", "", "line 1: the total amount is 132"),
         ("Record count,3\n", "", "", "line 1: the row count is 2"),
         ("", "\nTotal,,,,3,125007", "", "line 4: the total amount is 132"),
         ("", "\nTotal,,,,4,132", "", "line 4: the total quantity is 3"),
     ] {
+        let title = title.replace("$D", &workspace.trade_date.to_string());
         workspace.write_file("trades.csv", &format!("{title}{text}{footer}"));
         workspace.expect_error(&format!("{submit} {option}"), 1, expected);
     }
     assert_no_trade_is_pending(&workspace);
 
     workspace.write_file("trades.csv", &text);
-    assert!(workspace.get_text(&submit).contains("rows read: 2; total amount: 132\n2 accepted"));
-    let titles = "Total Return Fund 2027-01-09\nFile 7,Total,132 EUR,Count,2\n";
+    let report = workspace.get_text(&format!("{submit} --expected-total 132"));
+    assert!(report.contains("rows read: 2; total amount: 132\n2 accepted"));
+    let titles =
+        format!("Total Return Fund {}\nFile 7,Total,132 EUR,Count,2\n", workspace.trade_date);
     workspace.write_file("trades.csv", &format!("{titles}{text}"));
     assert_eq!(workspace.get_json(&submit)["row_count"], 2);
     workspace
@@ -174,7 +246,7 @@ fn both_forms_of_a_bic_are_one_member() {
     let trade = format_trade(&workspace, "T1");
     let long_trade = trade.replace("DEFF", "DEFFXXX").replace("FRPP", "FRPPXXX");
     for (row, status) in [(long_trade, "accepted"), (trade, "duplicate")] {
-        workspace.write_file("trades.csv", &format!("{TRADES_HEADER},side\n{row},buy\n"));
+        workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{row}\n"));
         assert_eq!(workspace.get_json(SUBMIT)[status], 1);
     }
     for bic in ["BUYRDEFFXXX", "LONGDEFFXXX", "LONGDEFF"] {
@@ -197,34 +269,21 @@ fn the_files_of_the_other_commands_are_checked_too() {
     let deposit = ("deposit", "member,asset,amount", "BUYRDEFF,EUR,5");
     let listing = ("operator list-instruments --issuer 1", "isin", "AU0000XVGZA3");
     let agreement = ("agreements --as BUYRDEFF", "submitter,limit", "SELLFRPP,unlimited");
-    for ((command, header, row), name, value) in [
-        (deposit, "ccy", "USD"),
-        (deposit, "Value Date", "2140-01-02"),
-        (deposit, "CdtDbtInd", "DBIT"),
-        (deposit, "action", "withdraw"),
-        (deposit, "status", "returned"),
-        (deposit, "isin", ISIN),
-        (deposit, "Payment Reference", "PAY-1"),
-        (deposit, "Ref", "PAY-1"),
-        (deposit, "EndToEndId", "PAY-1"),
-        (agreement, "Agreement Mode", "matched"),
-        (agreement, "matched", "yes"),
-        (agreement, "Art", "Trusted"),
-        (listing, "issuer", "2"),
-        (listing, "status", "delisted"),
-        (listing, "settlement_currency", "AUD"),
-        (agreement, "currency", "JPY"),
-        (agreement, "valid_until", "2140-01-02"),
-        (agreement, "active", "no"),
-        (agreement, "isin", ISIN),
-    ] {
-        workspace.write_file("a.csv", &format!("{header},{name}\n{row},{value}\n"));
-        let expected = format!("line 2: {name} is \"{value}\", but");
-        workspace.expect_error(&format!("{command} --file a.csv"), 1, &expected);
-    }
     for (command, header, row) in [deposit, listing, agreement] {
-        workspace.write_file("a.csv", &format!("{header}\n{row}"));
-        let command = format!("{command} --file a.csv --expected-count");
+        workspace.write_file(
+            "a.csv",
+            &format!("{header}\n{}\n", row.replacen(char::is_alphabetic, "?", 1)),
+        );
+        let field_name = header.split(',').next().unwrap();
+        workspace.expect_error(
+            &format!("{command} --file a.csv"),
+            1,
+            &format!("line 2: {field_name} \"?"),
+        );
+        workspace.write_file("a.csv", &format!("{header},Cancelled (Y/-)\n{row},-\n"));
+        workspace.expect_error(&format!("{command} --file a.csv"), 1, "column \"Cancelled (Y/-)\"");
+        let command =
+            format!("{command} --file a.csv --ignore-column cancelled(y/-) --expected-count");
         workspace.expect_error(&format!("{command} 2"), 1, "the row count is 1");
         workspace.get_text(&format!("{command} 1"));
     }
@@ -262,7 +321,11 @@ fn a_deposit_file_that_can_be_read_in_two_ways_credits_nothing() {
         ("member, asset, amount, reference\n$M, EUR, 5, \"R 1\"\n", "line 2: a space precedes"),
     ] {
         workspace.write_file("a.csv", &text.replace("$M", BUYER));
-        workspace.expect_error("deposit --file a.csv", 1, expected);
+        workspace.expect_error("deposit --file a.csv --ignore-column note", 1, expected);
+    }
+    for (last_column, value) in [("amount,reference", "125,R1"), ("reference,amount", "R1,125")] {
+        workspace.write_file("a.csv", &format!("member,asset,{last_column}\n{BUYER},EUR,{value}"));
+        workspace.expect_error("deposit --file a.csv", 1, "without a line end");
     }
     assert!(!workspace.get_text("movements").contains(BUYER));
 
@@ -270,14 +333,4 @@ fn a_deposit_file_that_can_be_read_in_two_ways_credits_nothing() {
     workspace.write_file("a.csv", &text.replace("$M", BUYER));
     assert_eq!(workspace.get_json("deposit --file a.csv")["total_amount"], "1200");
     assert!(workspace.get_text("movements").contains(BUYER));
-}
-
-#[test]
-#[should_panic(expected = "known issue K22")]
-fn a_file_that_is_cut_inside_its_last_amount_is_refused_without_a_control_total() {
-    let workspace = Workspace::start_network();
-    let text = format!("member,asset,amount\n{BUYER},EUR,125000\n");
-    workspace.write_file("a.csv", &text[..text.len() - 4]);
-    let is_credited = workspace.run_command("deposit --file a.csv").status.success();
-    assert!(!is_credited, "known issue K22: the deposit of 125000 credited 125");
 }

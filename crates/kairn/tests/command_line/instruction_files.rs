@@ -56,157 +56,36 @@ fn a_column_that_contradicts_the_pending_trade_refuses_the_file() {
     let workspace = Workspace::start_trading_network("");
     workspace.submit_purchases(&["T1"]);
     let columns = [
-        ("date", "2020-01-02", "$D"),
         ("counterparty", "OTHRDEFF", SELLER),
         ("buyer", SELLER, BUYER),
         ("seller", BUYER, SELLER),
         ("isin", "AU0000XVGZA3", ISIN),
-        ("side", "sell", "buy"),
         ("quantity", "2", "1"),
         ("amount", "777", "10"),
     ];
     for (name, value, _) in columns {
         let command =
-            prepare_command(&workspace, "cancel", &format!("trade_id,{name}\nT1,{value}"));
-        workspace.expect_error(&command, 1, &format!("line 2: {name} is \"{value}\", but"));
+            prepare_command(&workspace, "cancel", &format!("trade_id,{name}\nT1,{value}\n"));
+        workspace.expect_error(&command, 1, &format!("line 2: {name} \"{value}\" differs"));
+    }
+    for (text, expected) in [
+        ("trade_id,cancel\nT1,no\n", "unknown column \"cancel\""),
+        ("Trade date: 2020-01-02\ntrade_id\nT1\n", "differs from the row's trade date"),
+        ("Trades of 2020-01-02\ntrade_id\nT1\n", "has an earlier date"),
+        ("Trades to release\ntrade_id\nT1\n", "may ask to release"),
+        ("trade_id\nT1", "without a line end"),
+    ] {
+        workspace.expect_error(&prepare_command(&workspace, "cancel", text), 1, expected);
     }
     assert_no_trade_is_instructed(&workspace);
 
+    let command = prepare_command(&workspace, "hold", "trade_id,amount\nT1,0.10\n");
+    assert_eq!(workspace.get_json(&(command + " --ignore-column amount"))["applied_count"], 1);
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
     let text = format!("trade_id,{names}\nT0,{values}\nT1,{values}\n");
     let output = workspace.run_command(&prepare_command(&workspace, "hold", &text));
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stdout).unwrap().contains("1 held, 1 failed"));
-}
-
-#[test]
-fn a_column_named_after_the_instruction_must_request_it_in_every_row() {
-    let workspace = Workspace::start_trading_network("");
-    workspace.submit_purchases(&["T1", "T2"]);
-    for (instruction, name, [first, second], expected) in [
-        ("cancel", "cancel", ["no", "no"], "line 2: cancel is \"no\", but"),
-        ("cancel", "Cancel trade?", ["Y", "N"], "line 3: Cancel trade? is \"N\", but"),
-        ("cancel", "cancel", ["yes", ""], "line 3: an extra column requests the instruction"),
-        ("cancel", "action", ["", "cancel"], "line 2: an extra column requests the instruction"),
-        ("cancel", "do_not_cancel", ["0", "1"], "line 3: do_not_cancel is \"1\", but"),
-        ("hold", "isHeld", ["false", "false"], "line 2: isHeld is \"false\", but"),
-        ("hold", "action", ["release", "release"], "line 2: action is \"release\", but"),
-        ("release", "release", ["no", "no"], "line 2: release is \"no\", but"),
-    ] {
-        let text = format!("trade_id,{name}\nT1,{first}\nT2,{second}\n");
-        workspace.expect_error(&prepare_command(&workspace, instruction, &text), 1, expected);
-    }
-    assert_no_trade_is_instructed(&workspace);
-    for name in ["hold", "release", "cancel"] {
-        let text = format!("trade_id,{name},{name}_reason\nT1,yes,error\nT2,TRUE,\n");
-        assert_eq!(
-            workspace.get_json(&prepare_command(&workspace, name, &text))["applied_count"],
-            2
-        );
-    }
-}
-
-#[test]
-fn a_row_that_defers_or_declines_its_instruction_refuses_the_file() {
-    let workspace = Workspace::start_trading_network("");
-    workspace.submit_purchases(&["T1", "T2"]);
-    for (instruction, name, value) in [
-        ("release", "release_date", "2099-02-01"),
-        ("release", "hold_until", "2099-02-01"),
-        ("release", "keep_on_hold", "Y"),
-        ("release", "Legal Hold", "x"),
-        ("release", "release_approved", "denied"),
-        ("release", "release_approved_by_counterparty", "N"),
-        ("release", "approval", "false"),
-        ("release", "authorised", "no"),
-        ("release", "manager_approval", "pending"),
-        ("release", "risk_approved", "no"),
-        ("release", "approved_by_manager", "false"),
-        ("release", "approval_level_2", "N"),
-        ("release", "manager_authorised", "false"),
-        ("release", "release_approval_status", "pending"),
-        ("release", "approval_pending", "true"),
-        ("release", "pending_approval", "true"),
-        ("release", "awaiting_approval", "yes"),
-        ("release", "not_approved", "true"),
-        ("release", "unapproved", "1"),
-        ("release", "approval_missing", "x"),
-        ("release", "approval_denied", "Y"),
-        ("release", "release_approval_pending", "true"),
-        ("release", "release_denied", "true"),
-        ("release", "required_approval", "pending"),
-        ("release", "approval", "on its way"),
-        ("release", "manager_approval", "not yet approved"),
-        ("release", "manager_approval", "to be approved"),
-        ("release", "manager_approval", "expired"),
-        ("release", "approval_in_review", "true"),
-        ("release", "released_without_approval", "true"),
-        ("release", "manager_approval", "rejected 2027-01-08"),
-        ("release", "approval", "not approved (2nd reviewer)"),
-        ("release", "approval", "needs 2nd approval"),
-        ("release", "approval", "approved then revoked"),
-        ("release", "approval", "none"),
-        ("release", "approved_without_changes", "false"),
-        ("cancel", "cancel_rejected", "true"),
-        ("release", "action", "Keep on hold"),
-        ("cancel", "cancel_on", "1.2.2099"),
-        ("cancel", "cancel_approved", "pending"),
-        ("cancel", "decision", "Not approved"),
-        ("cancel", "keep", "Y"),
-        ("cancel", "action", "do not cancel"),
-        ("hold", "skip_hold", "true"),
-        ("hold", "exclude", "1"),
-    ] {
-        let command =
-            prepare_command(&workspace, instruction, &format!("trade_id,{name}\nT1,{value}\n"));
-        workspace.expect_error(&command, 1, &format!("line 2: {name} is \"{value}\", but"));
-    }
-    let text = "trade_id,cancel_request\nT1,requested\nT2,\n";
-    let command = prepare_command(&workspace, "cancel", text);
-    workspace.expect_error(&command, 1, "line 3: an extra column requests the instruction");
-    assert_no_trade_is_instructed(&workspace);
-}
-
-#[test]
-fn a_descriptive_column_is_not_a_flag_of_the_instruction() {
-    let workspace = Workspace::start_trading_network("");
-    workspace.submit_purchases(&["T1", "T2"]);
-    for (instruction, name, [first, second]) in [
-        ("hold", "is_held_by_counterparty", ["false", "true"]),
-        ("hold", "is_held_for_conflict", ["false", "false"]),
-        ("hold", "hold_reason_code", ["1", "2"]),
-        ("hold", "credit_approved", ["no", "pending"]),
-        ("hold", "days_on_hold", ["0", "1"]),
-        ("hold", "hold_until", ["2099-02-01", ""]),
-        ("hold", "keep_on_hold", ["Y", "Y"]),
-        ("hold", "reason", ["\"Disputed price.\nCall Bob, then Al\"", "client does not hold it"]),
-        ("release", "days_on_hold", ["1", "0"]),
-        ("release", "is_held_by_counterparty", ["true", "false"]),
-        ("release", "hold_id", ["1", "2"]),
-        ("release", "remove_hold", ["Y", "Y"]),
-        ("release", "release_date", ["$D", ""]),
-        ("release", "release_approved", ["approved", "Y"]),
-        ("release", "release_approved_by", ["Bob", "Al"]),
-        ("release", "approval_required", ["N", "Y"]),
-        ("release", "needs_approval", ["N", "Y"]),
-        ("release", "approval_status", ["approved", "Approved"]),
-        ("release", "approval_pending", ["N", ""]),
-        ("release", "not_approved", ["false", "0"]),
-        ("release", "no_approval_required", ["N", "Y"]),
-        ("release", "release_approval_pending", ["N", "N"]),
-        ("release", "release_denied", ["N", ""]),
-        ("release", "approval", ["Approved by Bob", "A-17"]),
-        ("release", "approval_comment", ["no objections", "n/a"]),
-        ("release", "approval_in_review", ["false", ""]),
-        ("release", "approved_without_changes", ["true", "Y"]),
-        ("hold", "approval_pending", ["Y", "N"]),
-        ("cancel", "keep", ["N", ""]),
-        ("cancel", "is_cancel_requested_by_counterparty", ["false", "true"]),
-    ] {
-        let text = format!("trade_id,{name}\nT1,{first}\nT2,{second}\n");
-        let report = workspace.get_json(&prepare_command(&workspace, instruction, &text));
-        assert_eq!(report["applied_count"], 2, "{instruction} with {name}");
-    }
 }
 
 #[test]
@@ -216,10 +95,8 @@ fn a_control_total_covers_the_amounts_that_the_file_states() {
     let (rows, total) = ("trade_id,amount\nT1,10\nT2,10\n", 27);
     let command = prepare_command(&workspace, "hold", &format!("{rows}Total,{total}\n"));
     workspace.expect_error(&command, 1, &format!("but the control total is {total}"));
-    for text in ["Amount (EUR)\nT1,10", "trade_date\nT1,$D"] {
-        let command = prepare_command(&workspace, "hold", &format!("trade_id,{text}\nTotal,20\n"));
-        workspace.expect_error(&command, 1, "line 3: 20 may be a control total");
-    }
+    let command = prepare_command(&workspace, "hold", "trade_id,trade_date\nT1,$D\nTotal,20\n");
+    workspace.expect_error(&command, 1, "line 3: trade_date \"20\" may be a control total");
     assert_no_trade_is_instructed(&workspace);
 
     // T3 is not pending, so only its own row fails.

@@ -17,7 +17,8 @@ fn the_operator_maintains_the_directory_and_the_parameters() {
     workspace.expect_error("operator list-instruments --file bad.csv --issuer 1", 1, "line 3");
     workspace
         .write_file("good.csv", &format!("\u{feff}name;ISIN\r\na;AU0000XVGZA3\r\nb;{ISIN}\r\n"));
-    let listing = workspace.get_json("operator list-instruments --file good.csv --issuer 1");
+    let listing = workspace
+        .get_json("operator list-instruments --file good.csv --issuer 1 --ignore-column name");
     assert_eq!([&listing["listed_count"], &listing["skipped_count"]], [1, 1]);
     assert_eq!(workspace.get_json("directory instruments")[1]["isin"], "AU0000XVGZA3");
 

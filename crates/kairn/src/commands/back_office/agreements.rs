@@ -11,10 +11,14 @@ use kairn_table::{InputError, Row};
 
 use super::instructions::IdempotencyArgs;
 use crate::{
-    input::{FileArgs, InputFile, Record, Terms},
+    input::{FileArgs, InputFile, Record, Totals, schemas::AGREEMENTS},
     names::parse_amount,
     output::{Output, format_table},
 };
+
+const SUBMITTER: usize = AGREEMENTS.get_index("submitter");
+const LIMIT: usize = AGREEMENTS.get_index("limit");
+const MODE: usize = AGREEMENTS.get_index("mode");
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("changes").args(["submitter", "file"]).multiple(true))]
@@ -59,25 +63,18 @@ fn parse_mode(text: &str) -> Result<AgreementModeView, ParseError> {
 }
 
 impl Record for AgreementView {
-    const REQUIRED_COLUMNS: &[&str] = &["submitter", "limit"];
-    const OPTIONAL_COLUMNS: &[&str] = &["mode"];
     const KEY_NAME: &str = "submitter";
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
         Some(normalize_bic(&self.submitter))
     }
 
-    fn get_terms(&self) -> Terms<'_> {
+    fn get_totals(&self) -> Totals {
         let amount = match self.limit {
-            AgreementLimitView::Value(value) => Some(value.0),
-            AgreementLimitView::Unlimited | AgreementLimitView::Revoked => None,
+            AgreementLimitView::Value(value) => value.0,
+            AgreementLimitView::Unlimited | AgreementLimitView::Revoked => 0,
         };
-        Terms {
-            counterparty: Some(&self.submitter),
-            amount,
-            agreement_mode: Some(self.mode),
-            ..Terms::default()
-        }
+        Totals::from_row(amount, 0)
     }
 }
 
@@ -85,14 +82,18 @@ fn parse_agreement(
     row: Row,
     option_mode: Option<AgreementModeView>,
 ) -> Result<AgreementView, InputError> {
-    row.parse_field(0, parse_bic)?;
-    let limit = parse_limit(row.get_text(1)?).map_err(|cause| row.build_error(cause))?;
+    row.parse_field(SUBMITTER, parse_bic)?;
+    let limit = parse_limit(row.get_text(LIMIT)?).map_err(|cause| row.build_error(cause))?;
     let mode =
-        (!row.get_text(2)?.is_empty()).then(|| row.parse_field(2, parse_mode)).transpose()?;
+        (!row.get_text(MODE)?.is_empty()).then(|| row.parse_field(MODE, parse_mode)).transpose()?;
     if mode.zip(option_mode).is_some_and(|(mode, option_mode)| mode != option_mode) {
-        return Err(row.build_field_error(2, "contradicts --mode"));
+        return Err(row.build_field_error(MODE, "contradicts --mode"));
     }
-    Ok(AgreementView { submitter: row.get_text(0)?.to_owned(), limit, mode: mode.or(option_mode) })
+    Ok(AgreementView {
+        submitter: row.get_text(SUBMITTER)?.to_owned(),
+        limit,
+        mode: mode.or(option_mode),
+    })
 }
 
 pub async fn update_agreements(
@@ -102,9 +103,10 @@ pub async fn update_agreements(
 ) -> anyhow::Result<()> {
     let (mut agreements, mode) = (Vec::new(), args.mode);
     if let Some(path) = &args.file {
-        let (file, currency) = (InputFile::load(path)?, client.get_status().await?.currency);
+        let file = InputFile::load(path, &AGREEMENTS, &args.file_args)?;
+        let currency = client.get_status().await?.currency;
         let parse_row = move |row: Row| parse_agreement(row, mode);
-        agreements = file.read_records(&args.file_args, &currency, parse_row)?.rows;
+        agreements = file.read_records(&currency, parse_row)?.rows;
     }
     let single = args.submitter.zip(args.limit);
     agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit, mode }));

@@ -10,10 +10,24 @@ use kairn_member::api::{
     ApiClient, ApiClientError,
     types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest, TradeView},
 };
-use kairn_protocol::{TradeDate, TradeId, parse_trade_date};
-use kairn_table::{DataRowPredicate, InputError, Row};
+use kairn_protocol::{TradeDate, TradeId, normalize_bic, parse_bic, parse_isin, parse_trade_date};
+use kairn_table::{InputError, Row};
 
-use crate::input::{Direction, FileArgs, InputFile, Record, Terms, is_total_label};
+use crate::input::{
+    FileArgs, InputFile, Record, Totals, is_total_label,
+    schemas::{CANCEL, HOLD, RELEASE},
+};
+
+const TRADE_ID: usize = HOLD.get_index("trade_id");
+const TRADE_DATE: usize = HOLD.get_index("trade_date");
+const BUYER: usize = HOLD.get_index("buyer");
+const SELLER: usize = HOLD.get_index("seller");
+const COUNTERPARTY: usize = HOLD.get_index("counterparty");
+const ISIN: usize = HOLD.get_index("isin");
+const QUANTITY: usize = HOLD.get_index("quantity");
+const AMOUNT: usize = HOLD.get_index("amount");
+/// The columns that only the pending trade can confirm.
+const TERM_COLUMNS: [usize; 6] = [BUYER, SELLER, COUNTERPARTY, ISIN, QUANTITY, AMOUNT];
 
 const PAGE_TRADES: usize = 50_000;
 const NO_SINGLE_TRADE: &str = "the member has no such pending trade, or one on several dates";
@@ -26,43 +40,27 @@ pub struct InstructionFile {
 }
 
 struct ReferenceRow {
-    instruction: InstructionKind,
     trade_id: TradeId,
     trade_date: Option<TradeDate>,
-    /// The pending or queued trade and the member's side of it, if the file states any of its terms.
-    trade: Option<Box<(TradeRequest, Direction)>>,
+    /// The date of the only pending or queued trade that the row can mean, if it was looked up and found.
+    pending_date: Option<TradeDate>,
+    /// From the row's own columns, because its trade may have settled.
+    totals: Totals,
 }
 
 impl Record for ReferenceRow {
-    const REQUIRED_COLUMNS: &[&str] = &["trade_id"];
-    const OPTIONAL_COLUMNS: &[&str] = &["trade_date"];
     const KEY_NAME: &str = "trade_id and trade_date";
-    const HAS_EXTRA_TOTALS: bool = true;
-    /// Any title is a valid id. This finds the usual ids, and [`check_skipped_rows`] the others.
-    const IS_DATA_ROW: DataRowPredicate =
-        |texts| texts[0].contains(|it: char| it.is_ascii_digit()) && !texts[0].contains([' ', ':']);
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
         Some((self.trade_id, self.trade_date))
     }
 
-    fn get_terms(&self) -> Terms<'_> {
-        let instruction = Some(self.instruction);
-        let Some((trade, direction)) = self.trade.as_deref() else {
-            return Terms { instruction, trade_date: self.trade_date, ..Terms::default() };
-        };
-        let parties = [&*trade.buyer, &*trade.seller];
-        Terms {
-            instruction,
-            parties: Some(parties),
-            direction: Some(*direction),
-            trade_date: parse_trade_date(&trade.trade_date).ok(),
-            counterparty: Some(parties[usize::from(*direction == Direction::Buy)]),
-            asset: Some(&trade.isin),
-            quantity: Some(trade.quantity.0),
-            amount: Some(trade.amount.0),
-            ..Terms::default()
-        }
+    fn get_totals(&self) -> Totals {
+        self.totals
+    }
+
+    fn get_trade_date(&self) -> Option<TradeDate> {
+        self.trade_date.or(self.pending_date)
     }
 }
 
@@ -73,26 +71,32 @@ pub async fn read_instruction_file(
     instruction: InstructionKind,
     default_date: Option<TradeDate>,
 ) -> anyhow::Result<InstructionFile> {
-    let (file, node) = (InputFile::load(path)?, client.get_status().await?);
-    let trade_ids = check_skipped_rows(client, &file).await?;
-    let has_terms = file.has_trade_terms::<ReferenceRow>(args, &node.currency)?;
+    let schema = match instruction {
+        InstructionKind::Hold => &HOLD,
+        InstructionKind::Release => &RELEASE,
+        InstructionKind::Cancel => &CANCEL,
+    };
+    let (file, node) = (InputFile::load(path, schema, args)?, client.get_status().await?);
+    let (trade_ids, has_undated_row) = check_skipped_rows(client, &file).await?;
+    let table = file.open_table()?;
+    let has_terms = TERM_COLUMNS.iter().any(|column| table.has_column(*column))
+        || (has_undated_row && default_date.is_none() && file.has_title_dates(&node.currency)?);
     let pending =
         if has_terms { fetch_unsettled_trades(client, &trade_ids).await? } else { HashMap::new() };
     let parse_row = move |row: Row| {
         let (trade_id, trade_date) = parse_reference(row, default_date)?;
         let mut trades = (pending.get(trade_id.as_str()).into_iter().flatten())
             .filter(|trade| trade_date.is_none_or(|date| date.to_string() == trade.trade_date));
-        let trade = trades.next().filter(|_| trades.next().is_none()).map(|trade| {
-            let direction = if trade.buyer == node.bic { Direction::Buy } else { Direction::Sell };
-            Box::new((trade.clone(), direction))
-        });
-        Ok(ReferenceRow { instruction, trade_id, trade_date, trade })
+        let trade = trades.next().filter(|_| trades.next().is_none());
+        let totals = check_terms(row, trade, &node.bic)?;
+        let pending_date = trade.and_then(|trade| parse_trade_date(&trade.trade_date).ok());
+        Ok(ReferenceRow { trade_id, trade_date, pending_date, totals })
     };
     let mut result = InstructionFile { references: Vec::new(), failures: Vec::new() };
-    for row in file.read_records(args, &node.currency, parse_row)?.rows {
+    for row in file.read_records(&node.currency, parse_row)?.rows {
         let trade_date = row.trade_date.map(|date| date.to_string());
         let trade = TradeReference { trade_id: row.trade_id.to_string(), trade_date };
-        if has_terms && row.trade.is_none() {
+        if has_terms && row.pending_date.is_none() {
             result.failures.push(InstructionFailure { trade, reason: NO_SINGLE_TRADE.to_owned() });
         } else {
             result.references.push(trade);
@@ -101,35 +105,77 @@ pub async fn read_instruction_file(
     Ok(result)
 }
 
+/// Fails if a term that `row` states is malformed, or differs from that of `trade`. Returns the row's sums.
+fn check_terms(
+    row: Row,
+    trade: Option<&TradeRequest>,
+    own_bic: &str,
+) -> Result<Totals, InputError> {
+    let (mut amount, mut quantity) = (0, 0);
+    for column in TERM_COLUMNS {
+        if row.get_text(column)?.is_empty() {
+            continue;
+        }
+        let stated = match column {
+            AMOUNT => {
+                amount = row.parse_amount(column)?;
+                amount.to_string()
+            }
+            QUANTITY => {
+                quantity = row.parse_quantity(column)?;
+                quantity.to_string()
+            }
+            ISIN => row.parse_field(column, parse_isin)?.to_owned(),
+            _ => row.parse_field(column, parse_bic)?.to_owned(),
+        };
+        let Some(trade) = trade else { continue };
+        let expected = match column {
+            AMOUNT => &trade.amount.to_string(),
+            QUANTITY => &trade.quantity.to_string(),
+            ISIN => &trade.isin,
+            BUYER => normalize_bic(&trade.buyer),
+            COUNTERPARTY if trade.buyer != own_bic => normalize_bic(&trade.buyer),
+            _ => normalize_bic(&trade.seller),
+        };
+        if stated != expected {
+            let predicate = format!("differs from the pending trade, which has {expected}");
+            return Err(row.build_field_error(column, predicate));
+        }
+    }
+    Ok(Totals::from_row(amount, quantity))
+}
+
 fn parse_reference(
     row: Row,
     default_date: Option<TradeDate>,
 ) -> Result<(TradeId, Option<TradeDate>), InputError> {
     let invalid_id = || row.build_error("trade_id is not 1 to 52 printable ASCII characters");
-    let trade_id = TradeId::new(row.get_bytes(0)).ok_or_else(invalid_id)?;
-    let trade_date = match row.get_text(1)? {
+    let trade_id = TradeId::new(row.get_bytes(TRADE_ID)).ok_or_else(invalid_id)?;
+    let trade_date = match row.get_text(TRADE_DATE)? {
         "" => default_date,
-        _ => Some(row.parse_field(1, parse_trade_date)?),
+        _ => Some(row.parse_field(TRADE_DATE, parse_trade_date)?),
     };
     Ok((trade_id, trade_date))
 }
 
-/// Fails if a title or a row of totals has the id of a trade. Returns the ids of the other rows.
+/// Fails if a title or a row of totals has the id of a trade. Returns the ids of the other rows,
+/// and whether any of them has no date.
 async fn check_skipped_rows(
     client: &ApiClient,
     file: &InputFile,
-) -> anyhow::Result<HashSet<String>> {
-    let mut table = file.open_table::<ReferenceRow>()?;
+) -> anyhow::Result<(HashSet<String>, bool)> {
+    let mut table = file.open_table()?;
     let titles = table.get_title_rows().iter();
     let mut skipped: Vec<_> = titles.map(|it| (it.line, it.required_texts[0].clone())).collect();
-    let mut trade_ids = HashSet::new();
+    let (mut trade_ids, mut has_undated_row) = (HashSet::new(), false);
     // `read_records` reports a malformed row.
     while let Ok(Some(row)) = table.read_row() {
-        let text = String::from_utf8_lossy(row.get_bytes(0)).into_owned();
+        let text = String::from_utf8_lossy(row.get_bytes(TRADE_ID)).into_owned();
         if is_total_label(&text) {
             skipped.push((row.get_line(), text));
         } else {
             trade_ids.insert(text);
+            has_undated_row |= row.get_bytes(TRADE_DATE).trim_ascii().is_empty();
         }
     }
     skipped.retain(|(_, text)| TradeId::new(text.as_bytes()).is_some());
@@ -150,7 +196,7 @@ async fn check_skipped_rows(
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(trade_ids)
+    Ok((trade_ids, has_undated_row))
 }
 
 /// Returns the pending and the queued trades with `trade_ids`.

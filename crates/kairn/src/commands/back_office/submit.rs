@@ -9,7 +9,7 @@ use kairn_member::api::{
     types::{SubmissionStatus, TradeResult, U64},
 };
 use kairn_protocol::{
-    ParseError, TradeDate, TradeId, find_by_bic, parse_trade_date, parse_trade_id,
+    ParseError, TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date, parse_trade_id,
 };
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
@@ -17,7 +17,7 @@ use serde::{Serialize, Serializer};
 use super::reports::print_outages;
 use crate::{
     exit::{DefiniteFailure, WRITES},
-    input::{Direction, FileArgs, InputFile, Record, Records, Terms, Totals},
+    input::{FileArgs, InputFile, Record, Records, Totals, schemas::SUBMIT},
     output::{Output, format_optional, format_table},
 };
 
@@ -27,6 +27,15 @@ const MAX_LISTED_ROWS: usize = 20;
 const MAX_PADDED_IDS_PER_REQUEST: usize = 1000;
 const MISSING_DATE_MESSAGE: &str = "the row has no trade_date; add that column, or pass \
     --trade-date YYYY-MM-DD, which must be the same if the file is submitted again";
+
+const TRADE_ID: usize = SUBMIT.get_index("trade_id");
+const BUYER: usize = SUBMIT.get_index("buyer");
+const SELLER: usize = SUBMIT.get_index("seller");
+const ISIN: usize = SUBMIT.get_index("isin");
+const QUANTITY: usize = SUBMIT.get_index("quantity");
+const AMOUNT: usize = SUBMIT.get_index("amount");
+const TRADE_DATE: usize = SUBMIT.get_index("trade_date");
+const HOLDS_CONFLICTS: usize = SUBMIT.get_index("holds_conflicts");
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
@@ -67,12 +76,12 @@ pub async fn submit_trades(
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
-    let (file, node) = (InputFile::load(&args.file)?, client.get_status().await?);
+    let file = InputFile::load(&args.file, &SUBMIT, &args.file_args)?;
+    let node = client.get_status().await?;
     print_outages(&node, output);
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
-    let parse_row = move |row: Row| parse_trade(row, &node.bic, default_date.as_ref());
-    let Records { rows: trades, lines, totals } =
-        file.read_records(&args.file_args, &node.currency, parse_row)?;
+    let parse_row = move |row: Row| parse_trade(row, default_date.as_ref());
+    let Records { rows: trades, lines, totals } = file.read_records(&node.currency, parse_row)?;
     if let Some((index, error)) = find_misspelled_id(client, &trades).await {
         bail!("{}, line {}: trade_id {error}", args.file.display(), lines[index]);
     }
@@ -151,9 +160,6 @@ struct TradeRow {
     trade_date: TradeDate,
     #[serde(skip)]
     holds_conflicts: Option<bool>,
-    /// `None` if the member is no party, for which the node rejects the row.
-    #[serde(skip)]
-    direction: Option<Direction>,
 }
 
 fn serialize_trade_id<S: Serializer>(trade_id: &TradeId, serializer: S) -> Result<S::Ok, S::Error> {
@@ -161,9 +167,6 @@ fn serialize_trade_id<S: Serializer>(trade_id: &TradeId, serializer: S) -> Resul
 }
 
 impl Record for TradeRow {
-    const REQUIRED_COLUMNS: &[&str] =
-        &["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
-    const OPTIONAL_COLUMNS: &[&str] = &["trade_date", "holds_conflicts"];
     const KEY_NAME: &str = "trade_id and trade_date";
 
     /// The file of `kairn queued` lists submissions in their order, and a correction repeats its id.
@@ -171,40 +174,31 @@ impl Record for TradeRow {
         self.holds_conflicts.is_none().then_some((self.trade_date, self.trade_id.as_bytes()))
     }
 
-    fn get_terms(&self) -> Terms<'_> {
-        let Self { buyer, seller, isin, quantity, amount, .. } = self;
-        let counterparty = if self.direction == Some(Direction::Buy) { seller } else { buyer };
-        Terms {
-            direction: self.direction,
-            trade_date: Some(self.trade_date),
-            counterparty: self.direction.map(|_| counterparty.as_str()),
-            asset: Some(isin),
-            quantity: Some(quantity.0),
-            amount: Some(amount.0),
-            ..Terms::default()
-        }
+    fn get_totals(&self) -> Totals {
+        Totals::from_row(self.amount.0, self.quantity.0)
+    }
+
+    fn get_trade_date(&self) -> Option<TradeDate> {
+        Some(self.trade_date)
     }
 }
 
 fn parse_trade(
     row: Row,
-    own_bic: &str,
     default_date: Option<&(TradeDate, CompactString)>,
 ) -> Result<TradeRow, InputError> {
-    let (trade_date, date_text) = match row.get_text(6)? {
+    let (trade_date, date_text) = match row.get_text(TRADE_DATE)? {
         "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?.clone(),
-        text => (row.parse_field(6, parse_trade_date)?, text.into()),
+        text => (row.parse_field(TRADE_DATE, parse_trade_date)?, text.into()),
     };
     // Unlike the other fields, the id is not trimmed: that could merge two ids.
-    let trade_id = TradeId::new(row.get_bytes(0))
+    let trade_id = TradeId::new(row.get_bytes(TRADE_ID))
         .filter(is_padded)
-        .map_or_else(|| parse_trade_id(&String::from_utf8_lossy(row.get_bytes(0))), Ok)
+        .map_or_else(|| parse_trade_id(&String::from_utf8_lossy(row.get_bytes(TRADE_ID))), Ok)
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
-    let (buyer, seller) = (row.get_text(1)?, row.get_text(2)?);
-    let direction = find_by_bic(own_bic, |bic| {
-        (bic == buyer).then_some(Direction::Buy).or((bic == seller).then_some(Direction::Sell))
-    });
-    let holds_conflicts = match row.get_text(7)? {
+    // The BIC is sent as written, because rules 1 to 3 could admit its two forms as two members.
+    let read_bic = |column| row.parse_field(column, |text| parse_bic(text).map(|_| text.into()));
+    let holds_conflicts = match row.get_text(HOLDS_CONFLICTS)? {
         "" => None,
         text => Some(text.to_ascii_lowercase().parse().map_err(|_| {
             row.build_error(format!("holds_conflicts {text:?} is not true or false"))
@@ -214,13 +208,12 @@ fn parse_trade(
         holds_conflicts,
         trade_id,
         date_text,
-        buyer: buyer.into(),
-        seller: seller.into(),
-        isin: row.get_text(3)?.into(),
-        quantity: U64(row.parse_amount(4)?),
-        amount: U64(row.parse_amount(5)?),
+        buyer: read_bic(BUYER)?,
+        seller: read_bic(SELLER)?,
+        isin: row.parse_field(ISIN, parse_isin)?.into(),
+        quantity: U64(row.parse_quantity(QUANTITY)?),
+        amount: U64(row.parse_amount(AMOUNT)?),
         trade_date,
-        direction,
     })
 }
 

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::{
     exit::{DefiniteFailure, WRITES},
-    input::{FileArgs, InputFile, Record, Records, Totals},
+    input::{FileArgs, InputFile, Record, Records, schemas::DEPOSIT},
     names::{get_currency, parse_amount},
     output::{Output, format_list},
     session::SessionArgs,
@@ -67,8 +67,8 @@ fn choose_default_role(
 ) -> anyhow::Result<&'static str> {
     let is_instrument = match file {
         Some(file) => {
-            let mut table = file.open_table::<DepositRow>()?;
-            table.read_row()?.is_some_and(|row| row.get_text(1).is_ok_and(is_valid_isin))
+            let mut table = file.open_table()?;
+            table.read_row()?.is_some_and(|row| row.get_text(rows::ASSET).is_ok_and(is_valid_isin))
         }
         None => args.asset.as_deref().is_some_and(is_valid_isin),
     };
@@ -76,7 +76,8 @@ fn choose_default_role(
 }
 
 async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()> {
-    let file = args.file.as_deref().map(InputFile::load).transpose()?;
+    let file = args.file.as_deref().map(|path| InputFile::load(path, &DEPOSIT, &args.file_args));
+    let file = file.transpose()?;
     let role = choose_default_role(&args, file.as_ref())?;
     let client = args.session.create_client(role)?.bind_to_current_state().await?;
     let principal = client.get_principal().await?;
@@ -89,14 +90,14 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let Records { rows, lines, totals } = match (&args.member, &args.asset, args.amount) {
         (Some(bic), Some(asset), Some(amount)) => {
             let rows = vec![DepositRow::resolve(&directory, issuer, bic, asset, amount)?];
-            let totals = Totals::from_terms(&rows[0].get_terms());
+            let totals = rows[0].get_totals();
             Records { rows, lines: Vec::new(), totals }
         }
         _ => {
             let (file, names) =
                 (file.context("name a deposit, or pass --file")?, directory.clone());
             let parse_row = move |row: kairn_table::Row| DepositRow::parse(&names, issuer, row);
-            file.read_records(&args.file_args, get_currency(&directory), parse_row)?
+            file.read_records(get_currency(&directory), parse_row)?
         }
     };
     let has_references = args.reference.is_some() || rows.iter().all(|it| it.reference.is_some());

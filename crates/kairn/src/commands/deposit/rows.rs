@@ -5,18 +5,22 @@ use std::{collections::HashMap, hash::Hash};
 use anyhow::{anyhow, ensure};
 use kairn_client::Directory;
 use kairn_protocol::{
-    AssetId, Deposit, IssuerId, ReferencedDeposit, parse_deposit_reference, parse_positive_amount,
+    Deposit, IssuerId, ReferencedDeposit, is_valid_isin, parse_asset, parse_bic,
+    parse_deposit_reference, parse_positive_amount,
 };
 use kairn_table::{InputError, Row};
 
 use crate::{
-    input::{Direction, Record, Terms},
+    input::{Record, Totals, schemas::DEPOSIT},
     names::{resolve_asset, resolve_member},
 };
 
+const MEMBER: usize = DEPOSIT.get_index("member");
+pub(super) const ASSET: usize = DEPOSIT.get_index("asset");
+const AMOUNT: usize = DEPOSIT.get_index("amount");
+const REFERENCE: usize = DEPOSIT.get_index("reference");
+
 pub(super) struct DepositRow {
-    bic: String,
-    asset_name: String,
     deposit: Deposit,
     pub(super) reference: Option<String>,
 }
@@ -34,12 +38,7 @@ impl DepositRow {
         let is_issuer = directory.get_issuer(asset) == Some(issuer);
         ensure!(is_issuer, "issuer {issuer} does not issue {asset_name}");
         let deposit = Deposit { member, asset, amount };
-        Ok(Self {
-            bic: bic.to_owned(),
-            asset_name: asset_name.to_owned(),
-            deposit,
-            reference: None,
-        })
+        Ok(Self { deposit, reference: None })
     }
 
     pub(super) fn parse(
@@ -47,33 +46,30 @@ impl DepositRow {
         issuer: IssuerId,
         row: Row,
     ) -> Result<Self, InputError> {
-        let amount = row.parse_field(2, parse_positive_amount)?;
-        let resolved = Self::resolve(directory, issuer, row.get_text(0)?, row.get_text(1)?, amount);
+        row.parse_field(MEMBER, parse_bic)?;
+        let asset_name = row.parse_field(ASSET, parse_asset)?;
+        let amount =
+            match is_valid_isin(asset_name).then(|| row.parse_quantity(AMOUNT)).transpose()? {
+                Some(quantity @ 1..) => quantity,
+                _ => row.parse_field(AMOUNT, parse_positive_amount)?,
+            };
+        let resolved = Self::resolve(directory, issuer, row.get_text(MEMBER)?, asset_name, amount);
         let resolved = resolved.map_err(|error| row.build_error(error))?;
-        let reference = row.has_column(3).then(|| row.parse_field(3, parse_deposit_reference));
+        let reference =
+            row.has_column(REFERENCE).then(|| row.parse_field(REFERENCE, parse_deposit_reference));
         Ok(Self { reference: reference.transpose()?.map(str::to_owned), ..resolved })
     }
 }
 
 impl Record for DepositRow {
-    const REQUIRED_COLUMNS: &[&str] = &["member", "asset", "amount"];
-    const OPTIONAL_COLUMNS: &[&str] = &["reference"];
     const KEY_NAME: &str = "reference";
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
         self.reference.as_ref()
     }
 
-    fn get_terms(&self) -> Terms<'_> {
-        Terms {
-            is_securities_only: self.deposit.asset != AssetId::CASH,
-            lacks_reference: self.reference.is_none(),
-            direction: Some(Direction::Credit),
-            counterparty: Some(&self.bic),
-            asset: Some(&self.asset_name),
-            amount: Some(self.deposit.amount),
-            ..Terms::default()
-        }
+    fn get_totals(&self) -> Totals {
+        Totals::from_row(self.deposit.amount, 0)
     }
 }
 

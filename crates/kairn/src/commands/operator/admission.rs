@@ -15,7 +15,7 @@ use serde_json::json;
 use super::rules::find_last_activation;
 use crate::{
     commands::keygen::AdmissionRequest,
-    input::{FileArgs, InputFile, Record, Terms},
+    input::{FileArgs, InputFile, Record, Totals, schemas::LIST_INSTRUMENTS},
     names::{get_currency, resolve_member},
     output::{Output, format_table},
 };
@@ -90,11 +90,11 @@ pub async fn list_instruments(
     if let Some(path) = &args.file {
         let names = directory.clone();
         let parse_row = move |row: Row| {
-            Listing::resolve(&names, issuer, row.get_text(0)?).map_err(|it| row.build_error(it))
+            let isin = row.parse_field(const { LIST_INSTRUMENTS.get_index("isin") }, parse_isin)?;
+            Listing::resolve(&names, issuer, isin).map_err(|it| row.build_error(it))
         };
-        let file = InputFile::load(path)?;
-        listings
-            .extend(file.read_records(&args.file_args, get_currency(&directory), parse_row)?.rows);
+        let file = InputFile::load(path, &LIST_INSTRUMENTS, &args.file_args)?;
+        listings.extend(file.read_records(get_currency(&directory), parse_row)?.rows);
     }
     let mut seen = BTreeSet::new();
     let new_isins: Vec<_> = (listings.iter().map(|listing| &listing.isin))
@@ -116,7 +116,6 @@ pub async fn list_instruments(
 /// A valid ISIN that no other issuer has.
 struct Listing {
     isin: String,
-    issuer: IssuerId,
 }
 
 impl Listing {
@@ -124,12 +123,11 @@ impl Listing {
         let instrument = directory.find_instrument(parse_isin(isin)?);
         let listed_issuer = instrument.and_then(|it| directory.get_issuer(it)).unwrap_or(issuer);
         ensure!(listed_issuer == issuer, "{isin} is listed for issuer {listed_issuer}");
-        Ok(Self { isin: isin.to_owned(), issuer })
+        Ok(Self { isin: isin.to_owned() })
     }
 }
 
 impl Record for Listing {
-    const REQUIRED_COLUMNS: &[&str] = &["isin"];
     const KEY_NAME: &str = "isin";
 
     /// A repeated ISIN is unambiguous: it is listed once.
@@ -137,8 +135,8 @@ impl Record for Listing {
         None::<()>
     }
 
-    fn get_terms(&self) -> Terms<'_> {
-        Terms { asset: Some(&self.isin), issuer: Some(self.issuer), ..Terms::default() }
+    fn get_totals(&self) -> Totals {
+        Totals::from_row(0, 0)
     }
 }
 
