@@ -149,7 +149,7 @@ def check_console(page, cluster):
     expect(page.locator("#pipeline .batch")).to_have_count(3)
     expect(page.locator("#replicas").get_by_text("agrees")).to_have_count(3)
     expect(page.locator("#backlog .legend")).to_have_text("trades 1")
-    expect(page.locator("main svg")).to_have_count(6)
+    expect(page.locator("main .legend + svg")).to_have_count(6)
     assert "token" not in page.url
 
 

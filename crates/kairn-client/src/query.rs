@@ -8,9 +8,9 @@ use kairn_api::{
     proto::{QueryRequest, ReadHistoryRequest},
 };
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchView, Digest, DirectoryView, Identity, MemberId,
-    NetworkView, NodeView, Principal, Query, ReplicaStatus, RequestView, StatementView, StreamId,
-    TradeDate, TradeId, TradeView, decode, encode,
+    AccountView, Answer, BatchId, BatchView, CloseTimeline, Digest, DirectoryView, Identity,
+    MemberId, NetworkView, NodeUsage, NodeView, Principal, Query, ReplicaStatus, RequestView,
+    ScheduleSlip, StatementView, StreamId, TradeDate, TradeId, TradeView, decode, encode,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
@@ -129,6 +129,46 @@ impl Client {
     /// Returns `None` if the answering replica has not frozen the batch.
     pub async fn get_batch(&self, batch_id: BatchId) -> Result<Option<BatchView>, ClientError> {
         Ok(send_typed_query!(self, Batch { batch_id }).map(|view| *view))
+    }
+
+    /// Returns the timeline of `batch_id` from each replica that answers within the timeout, and has one.
+    pub async fn list_timelines(&self, batch_id: BatchId) -> Vec<CloseTimeline> {
+        let get_timeline = async |replica| {
+            let client = self.with_replica(replica);
+            Ok::<_, ClientError>(send_typed_query!(client, CloseTimeline { batch_id }))
+        };
+        let replicas = match self.target {
+            Some(replica) => vec![replica],
+            None => self.list_replicas().iter().map(|replica| replica.id).collect(),
+        };
+        let answers = future::join_all(replicas.into_iter().map(get_timeline)).await;
+        answers.into_iter().flatten().flatten().map(|timeline| *timeline).collect()
+    }
+
+    pub async fn get_schedule_slip(&self) -> Result<ScheduleSlip, ClientError> {
+        Ok(send_typed_query!(self, ScheduleSlip))
+    }
+
+    /// See [`Query::Usage`].
+    pub async fn list_usage(
+        &self,
+        start_ms: u64,
+        end_ms: u64,
+    ) -> Result<Vec<NodeUsage>, ClientError> {
+        Ok(send_typed_query!(self, Usage { start_ms, end_ms }))
+    }
+
+    /// Tells one replica when the client, which must be a member's, verified each batch. It makes one
+    /// attempt, whose failure affects no other call. A replica of release 0.6.0 refuses it.
+    pub async fn report_verifications(&self, batches: &[(BatchId, Instant)]) {
+        let servers = &self.shared.servers;
+        let Some(replica) = servers.rank_replicas().into_iter().next() else { return };
+        let to_age =
+            |(batch_id, time): &(BatchId, Instant)| (*batch_id, time.elapsed().as_micros() as u64);
+        let query = Query::ReportVerifications { ages_us: batches.iter().map(to_age).collect() };
+        let mut client = create_settlement_client(servers.get_command_channel(&replica));
+        let request = QueryRequest { query: encode(&query).into() };
+        let _ = timeout(ATTEMPT_TIMEOUT_STEP, client.query(request)).await;
     }
 
     /// Returns `None` if the answering replica has not frozen the batch.

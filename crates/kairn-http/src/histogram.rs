@@ -80,6 +80,25 @@ impl EncodeMetric for Histogram {
     }
 }
 
+/// One metric with a histogram for each value of `label`.
+#[derive(Clone, Debug)]
+pub struct HistogramFamily {
+    pub label: &'static str,
+    pub histograms: Vec<(&'static str, Histogram)>,
+}
+
+impl EncodeMetric for HistogramFamily {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.histograms.iter().try_for_each(|(value, histogram)| {
+            histogram.encode(encoder.encode_family(&[(self.label, *value)])?)
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

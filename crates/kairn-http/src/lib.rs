@@ -13,9 +13,9 @@ mod token;
 
 pub use client_tls::{CertificateTrust, create_client_tls_config};
 pub use config::{ServerConfig, TlsConfig};
-pub use histogram::{BucketCounts, Histogram};
+pub use histogram::{BucketCounts, Histogram, HistogramFamily};
 pub use hop_stats::{Hop, HopStats, HopTotals};
 pub use metrics::encode_metrics;
-pub use page::create_page_routes;
+pub use page::{JAVASCRIPT, create_page_routes};
 pub use server::{Server, is_body_timeout};
 pub use token::{Token, require_token};

@@ -3,7 +3,8 @@
 use axum::{Router, http::header::CONTENT_TYPE, response::Html, routing::get};
 use kairn_protocol::{DEFAULT_MINOR_UNIT_DIGITS, OTHER_MINOR_UNIT_DIGITS};
 
-const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+/// The content type of a page's scripts.
+pub const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Serves a page of the HTML `sections` as `/`, and `script` as `/assets/main.js`, beside the files
 /// that both import.

@@ -38,6 +38,6 @@ pub use prepare::{
     PreparedEntry, SignatureCheck, prepare_endorsed_entries, prepare_entries, prepare_entry,
 };
 pub use settlement::{
-    Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
+    AnswerState, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
     SettlementSnapshot, Step,
 };

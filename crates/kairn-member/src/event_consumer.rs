@@ -13,6 +13,7 @@ use crate::{
     books::{BooksUpdate, Checkpoint, StatementRecord},
     context::{Context, Progress},
     continuity::{find_current_index, find_signer_change},
+    finality_reports::VerificationSender,
     liveness::record_probes,
     rebuild::Rebuilder,
 };
@@ -27,6 +28,7 @@ pub(crate) async fn consume_events(
     context: &Arc<Context>,
     genesis: &Genesis,
     archive: &ArchiveWriter,
+    verifications: &VerificationSender,
 ) -> Result<(), MemberError> {
     let subscribe = || {
         let cursor = context.progress.borrow().cursor;
@@ -69,6 +71,11 @@ pub(crate) async fn consume_events(
         let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
             update;
         check_held_certificate(context, &statements)?;
+        // A node that catches up repeats statements that an earlier process may have verified.
+        for record in statements.iter().filter(|_| context.progress.borrow().is_current()) {
+            let batch_id = record.certified.certificate.result.batch_id;
+            let _ = verifications.try_send((batch_id, Instant::now()));
+        }
         let Progress { cursor, settled_batch, .. } = progress;
         let is_timed =
             page_bytes >= TIMED_PAGE_BYTES && !has_funding_changed && statements.is_empty();

@@ -28,6 +28,7 @@ mod disk;
 mod early_rules;
 mod error;
 mod event_consumer;
+mod finality_reports;
 mod funding;
 mod last_run;
 mod liveness;

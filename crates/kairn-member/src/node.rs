@@ -468,8 +468,10 @@ async fn maintain_books(
     backfill: Backfill,
 ) -> Result<(), MemberError> {
     let archive = ArchiveWriter::default();
+    let (verifications, report_verifications) = crate::finality_reports::create_reporter(&context);
     let result = tokio::try_join!(
-        consume_events(&context, &genesis, &archive),
+        consume_events(&context, &genesis, &archive, &verifications),
+        report_verifications,
         archive.store_batches(&context, &backfill),
         archive.uploader.upload_checkpoints(&context),
         backfill.fill_gaps(&context, &genesis),

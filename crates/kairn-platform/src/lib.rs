@@ -10,9 +10,11 @@ mod local_file_system;
 mod memory_file_system;
 mod memory_limit;
 mod process;
+mod usage;
 
 pub use environment::{Environment, LowPriority, ThreadDelay, Threading, WallClock};
 pub use file_system::{DiskSpace, File, FileSystem};
 pub use local_file_system::LocalFileSystem;
 pub use memory_file_system::MemoryFileSystem;
 pub use process::watch_shutdown_signals;
+pub use usage::UsageHistory;

@@ -4,10 +4,22 @@ use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
 };
 
 use crate::{DiskSpace, File, FileSystem, file_system::get_parent_directory};
+
+static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+static SYNC_US: AtomicU64 = AtomicU64::new(0);
+
+/// Returns this process's calls of fdatasync, and their total duration in microseconds.
+pub(crate) fn get_sync_totals() -> (u64, u64) {
+    (SYNC_COUNT.load(Relaxed), SYNC_US.load(Relaxed))
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LocalFileSystem;
@@ -58,7 +70,10 @@ impl File for LocalFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        add_path(self.file.sync_data(), &self.path)
+        let (start, result) = (Instant::now(), self.file.sync_data());
+        SYNC_COUNT.fetch_add(1, Relaxed);
+        SYNC_US.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+        add_path(result, &self.path)
     }
 
     #[cfg(target_os = "linux")]

@@ -28,6 +28,7 @@ mod row_decoder;
 mod rules;
 mod statement;
 mod storage_status;
+mod timings;
 mod trade;
 mod trade_number_set;
 
@@ -54,6 +55,7 @@ pub use query::*;
 pub use rules::{Capability, Rules};
 pub use statement::*;
 pub use storage_status::*;
+pub use timings::*;
 pub use trade::*;
 pub use trade_number_set::TradeNumberSet;
 

@@ -35,3 +35,5 @@ pub const MAX_TRADE_LOOKUPS: usize = 8192;
 pub const MAX_IDS_PER_QUERY: usize = 256;
 /// With this many marks of one member in the retention window, the ledger marks no further id.
 pub const MAX_MARKED_IDS: usize = 1 << 21;
+/// The batches in one [`crate::Query::ReportVerifications`].
+pub const MAX_REPORTED_BATCHES: usize = 64;

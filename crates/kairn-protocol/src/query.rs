@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Agreement, AssetAmount, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest,
-    FundingCall, GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId,
-    Outcome, Parameters, Principal, ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId,
-    TradeNumber,
+    Agreement, AssetAmount, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement,
+    CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId,
+    NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, ReplicaId, ReplicaInfo,
+    ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -59,6 +59,16 @@ pub enum Query {
     /// For each of `trade_ids`, the dates on which the calling member has marked it: by a `SetIdHolds`, or
     /// by a row that was rejected after a loss of data. Linearizable.
     MarkedDates { trade_ids: Vec<TradeId> },
+    /// The steps of a recent batch's close, as the answering replica saw them.
+    CloseTimeline { batch_id: BatchId },
+    /// The calling member verified its statement of each batch that many microseconds ago. It changes
+    /// only the replicas' timelines.
+    ReportVerifications { ages_us: Vec<(BatchId, u64)> },
+    /// It answers even without a majority.
+    ScheduleSlip,
+    /// The counters of the answering replica and of each gateway between two Unix times, for the
+    /// operator and auditors. It answers even without a majority.
+    Usage { start_ms: u64, end_ms: u64 },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -92,6 +102,10 @@ pub enum Answer {
     Activations(Vec<(BatchId, u32)>),
     TradeDates(Vec<Vec<TradeDate>>),
     MarkedDates(Vec<Vec<TradeDate>>),
+    CloseTimeline(Option<Box<CloseTimeline>>),
+    ReportVerifications,
+    ScheduleSlip(ScheduleSlip),
+    Usage(Vec<NodeUsage>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,7 +310,7 @@ pub struct BatchTimings {
     pub freeze_us: u64,
     pub exclusion_us: u64,
     pub readmission_us: u64,
-    /// All of `CloseFunding`, exclusion and readmission included.
+    /// All work from `CloseFunding` to the signed result, exclusion and readmission included.
     pub close_funding_us: u64,
     pub settle_us: u64,
     /// From the scheduled close until the replica applied `Settle`.

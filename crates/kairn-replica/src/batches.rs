@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kairn_protocol::{BatchId, BatchTimings, BatchView, Digest};
 use parking_lot::Mutex;
 
-const RETAINED_BATCH_COUNT: usize = 512;
+pub(crate) const RETAINED_BATCH_COUNT: usize = 512;
 
 /// Older batches are read from history, without their timings.
 #[derive(Default)]

@@ -12,6 +12,7 @@ mod config;
 mod durability;
 mod error;
 mod faults;
+mod gateway_usage;
 mod leader;
 mod maintenance;
 mod memory;
@@ -30,6 +31,7 @@ mod split;
 mod startup;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod timeline;
 
 pub use config::{ConsoleConfig, FaultInjection, ReplicaConfig, Tuning};
 pub use error::ReplicaError;

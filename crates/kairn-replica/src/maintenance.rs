@@ -138,3 +138,19 @@ pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaEr
         node.peers.locate_missing_peers(node.consensus.get_vote_epoch(), is_blocking).await;
     }
 }
+
+/// Passes the members' reports of their verifications to each peer, once. A peer that misses some shows
+/// a lower count.
+pub(crate) async fn share_verifications(node: Arc<Node>) -> Result<(), ReplicaError> {
+    loop {
+        tokio::time::sleep(HEALTH_INTERVAL).await;
+        node.timelines.close_verifications();
+        let unshared = node.timelines.take_unshared();
+        if !unshared.is_empty() {
+            let request = PeerRequest::ShareVerifications(unshared);
+            let share =
+                |id| tokio::time::timeout(HEALTH_INTERVAL, node.peers.call::<()>(id, &request));
+            join_all(node.peers.list_peers().into_iter().map(share)).await;
+        }
+    }
+}

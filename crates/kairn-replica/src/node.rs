@@ -6,7 +6,7 @@ use kairn_consensus::Consensus;
 use kairn_coordinator::schedule::PipelineView;
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
-use kairn_platform::Environment;
+use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
     Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey, TradeDate,
 };
@@ -18,12 +18,14 @@ use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
     durability::Durability,
+    gateway_usage::GatewayUsage,
     leader::ProposalQueue,
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
     read_pacer::ReadPacer,
     relay::Relay,
     snapshot::Snapshots,
+    timeline::{SlipTracker, Timelines},
 };
 
 pub(crate) struct Node {
@@ -53,6 +55,10 @@ pub(crate) struct Node {
     pub broadcast: Arc<BroadcastStore>,
     pub relay: Relay,
     pub metrics: Metrics,
+    pub timelines: Timelines,
+    pub slip: Mutex<SlipTracker>,
+    pub usage: Arc<Mutex<UsageHistory>>,
+    pub gateway_usage: GatewayUsage,
 
     pub admission_progress: watch::Sender<AdmissionProgress>,
     pub settlement_progress: watch::Sender<SettlementProgress>,

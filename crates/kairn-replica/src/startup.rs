@@ -206,6 +206,7 @@ pub(crate) async fn run_replica_with_console(
         id,
         key: key.clone(),
         network_id,
+        usage: environment.record_usage(),
         environment,
         core_count,
         consensus,
@@ -225,6 +226,9 @@ pub(crate) async fn run_replica_with_console(
         broadcast,
         relay,
         metrics: Default::default(),
+        timelines: Default::default(),
+        slip: Mutex::default(),
+        gateway_usage: Default::default(),
         admission_progress: watch::Sender::default(),
         settlement_progress: watch::Sender::default(),
         pipeline: watch::Sender::default(),
@@ -251,6 +255,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone(), owner_format));
     supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
+    supervisor.spawn(maintenance::share_verifications(node.clone()));
     if let [first] = network.genesis.replicas[..] {
         supervisor.spawn(peer::report_growth(node.clone(), first.id));
         supervisor.spawn(peer::exchange_growth_statements(node.clone(), first.id));

@@ -34,7 +34,7 @@ pub use plan::{RunPlan, WorkloadPlan};
 pub use process::*;
 pub use progress::{Progress, ProgressSink};
 pub use record::{Exchange, Record, RecordFile, read_records};
-pub use report::{Percentiles, Report};
+pub use report::{Floor, Percentiles, Report};
 pub use run::{AuditMode, Cluster, ReplicaMonitor, RunResult};
 pub use settled_share::{SettledShare, SettledShares};
 pub use workload::{

@@ -201,6 +201,12 @@ impl RunPlan {
         self.compute_last_active_batch().0.saturating_mul(self.parameters.batch_interval_ms)
     }
 
+    /// Returns the run's times from the end of any opening backlog to the end of the load.
+    pub(crate) fn compute_load_period_ms(&self) -> Range<u64> {
+        let start_ms = self.count_backlog_batches() as u64 * self.parameters.batch_interval_ms;
+        start_ms..self.compute_load_duration_ms()
+    }
+
     /// Returns the run's times at which a scheduled submission counts in the latencies.
     pub(crate) fn get_measured_period_us(&self) -> Range<u64> {
         self.get_workload().map_or(0..u64::MAX, |workload| {

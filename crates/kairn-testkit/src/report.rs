@@ -1,12 +1,17 @@
 //! `report.json`, computed from the evidence of a run.
 
-use std::fmt;
+mod timings;
 
-use kairn_protocol::{BatchId, BatchReport, BatchTimings};
-use serde::Serialize;
+use std::{fmt, ops::Range};
 
+use kairn_protocol::{BatchId, BatchReport, BatchTimings, MemberId};
+use serde::{Deserialize, Serialize};
+
+pub use self::timings::Floor;
+pub(crate) use self::timings::{RunTimings, ServerTimings};
 use crate::{
-    Evidence, FaultRecord, RunPlan, SettledShares, check::MemberSummary, member::AckTimeline,
+    DEALER, Evidence, FaultRecord, RunPlan, SettledShares, check::MemberSummary,
+    member::AckTimeline,
 };
 
 /// The keys through `gateway_cpu_seconds` are a fixed contract of the scenario format.
@@ -30,6 +35,12 @@ pub struct Report {
     /// The members that offered at least their max-min fair share of that rate, and all others.
     pub heavy_members: MemberClass,
     pub light_members: MemberClass,
+    /// Present for a generated workload.
+    pub dealer_ack_ms: Option<Percentiles>,
+    /// Of the members that submit through their nodes' HTTP API.
+    pub http_ack_ms: Option<Percentiles>,
+    /// The time of the scheduled closes that had no batch. `finality_ms` does not show it.
+    pub schedule_slip_ms: u64,
     /// Raft's term at the end. It is 1 if the first leader stayed.
     pub term_count: u64,
     pub cancelled: u64,
@@ -49,9 +60,12 @@ pub struct Report {
     /// The checks that failed. The other figures mean nothing unless it is empty.
     pub failures: Vec<String>,
     pub batches: Vec<BatchRow>,
+    /// Present if the run has an output directory.
+    #[serde(skip)]
+    pub(crate) timings: Option<RunTimings>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
@@ -92,7 +106,19 @@ fn count_light_demands(demands: &[u64], mut capacity: u64) -> usize {
     demands.iter().zip((2..=demands.len() as u64).rev()).take_while(is_light).count()
 }
 
-#[derive(Clone, Debug, Serialize)]
+/// Returns the intervals of the schedule in which each batch collected. Interval 0 ends at the first
+/// close. A batch that froze late also collected through the closes that were skipped after its own.
+fn list_intervals(reports: &[BatchReport], plan: &RunPlan) -> Vec<Range<usize>> {
+    let closes_ms = Vec::from_iter(reports.iter().map(|it| it.certificate.result.close_time_ms));
+    let to_index = |close_ms: &u64| {
+        (close_ms.saturating_sub(closes_ms[0]) / plan.parameters.batch_interval_ms) as usize
+    };
+    let starts = Vec::from_iter(closes_ms.iter().map(to_index));
+    let ends = starts.iter().skip(1).copied().chain(starts.last().map(|start| start + 1));
+    starts.iter().zip(ends).map(|(start, end)| *start..end).collect()
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct BatchRow {
     pub batch_id: BatchId,
     pub trade_count: u64,
@@ -105,9 +131,21 @@ pub struct BatchRow {
     pub readmission_us: u64,
     /// The slowest member's.
     pub max_finality_ms: f64,
+    /// With one sample for each member.
+    pub finality_ms: Option<Percentiles>,
+    /// Of the trades that were scheduled while the batch collected, if there are any.
+    pub ack_ms: Option<Percentiles>,
+    pub dealer_ack_ms: Option<Percentiles>,
+    pub http_ack_ms: Option<Percentiles>,
 }
 
 impl Percentiles {
+    /// Like [`Self::from_samples`], but returns `None` if there is no sample.
+    pub(crate) fn from_any_samples(samples: impl Iterator<Item = (u64, u64)>) -> Option<Self> {
+        let mut samples = samples.peekable();
+        samples.peek().is_some().then(|| Self::from_samples(samples))
+    }
+
     /// Takes `(microseconds, count)` pairs, and returns milliseconds.
     pub(crate) fn from_samples(samples: impl Iterator<Item = (u64, u64)>) -> Self {
         let mut samples: Vec<_> = samples.collect();
@@ -143,6 +181,37 @@ impl Report {
         let capacity = accepted_count * (1 + u64::from(plan.is_two_sided()));
         let (light, heavy) = summaries.split_at(count_light_demands(&demands, capacity));
         [self.light_members, self.heavy_members] = [light, heavy].map(MemberClass::from_summaries);
+    }
+
+    /// Fills in the latencies of each batch, of the dealer and of HTTP, and the schedule's slip.
+    pub(crate) fn split_batches(&mut self, evidence: &Evidence, plan: &RunPlan) {
+        let select_members = |is_selected: &dyn Fn(MemberId) -> bool| {
+            Vec::from_iter(evidence.summaries.iter().filter(|it| is_selected(it.member)))
+        };
+        let classes = [
+            select_members(&|_| true),
+            select_members(&|member| member == DEALER && plan.get_workload().is_some()),
+            select_members(&|member| plan.uses_http(member)),
+        ];
+        [self.dealer_ack_ms, self.http_ack_ms] = [&classes[1], &classes[2]].map(|members| {
+            Percentiles::from_any_samples(
+                members.iter().flat_map(|it| it.ack_latencies.iter().copied()),
+            )
+        });
+        let intervals = list_intervals(&evidence.reports, plan);
+        let skipped_count: usize = intervals.iter().map(|it| it.len().saturating_sub(1)).sum();
+        self.schedule_slip_ms = skipped_count as u64 * plan.parameters.batch_interval_ms;
+        for (index, (row, intervals)) in self.batches.iter_mut().zip(intervals).enumerate() {
+            [row.ack_ms, row.dealer_ack_ms, row.http_ack_ms] = classes.each_ref().map(|members| {
+                let latencies = members.iter().map(|it| &it.timings.interval_latencies);
+                Percentiles::from_any_samples(
+                    latencies.flat_map(|it| it.iter_samples(intervals.clone())),
+                )
+            });
+            let views = classes[0].iter().filter_map(|summary| summary.batches.get(index));
+            let samples = views.filter(|it| it.final_time_us > 0).map(|it| (it.finality_us, 1));
+            row.finality_ms = Percentiles::from_any_samples(samples);
+        }
     }
 
     /// Fills in what the members' summaries show. `timings` has one item per batch.
@@ -232,7 +301,17 @@ impl fmt::Display for Report {
         for (name, class) in [("heavy", &self.heavy_members), ("light", &self.light_members)] {
             writeln!(formatter, "  {name}   {}; members: {}", class.ack_ms, class.member_count)?;
         }
+        for (name, ack_ms) in [("dealer", self.dealer_ack_ms), ("HTTP", self.http_ack_ms)] {
+            ack_ms.map(|ack_ms| writeln!(formatter, "  {name:8}{ack_ms}")).transpose()?;
+        }
         writeln!(formatter, "finality  {}", self.finality_ms)?;
+        if self.schedule_slip_ms > 0 {
+            let seconds = self.schedule_slip_ms as f64 / 1000.0;
+            writeln!(
+                formatter,
+                "schedule  SLIPPED by {seconds:.1} s, which finality does not show"
+            )?;
+        }
         for text in &self.unchecked {
             writeln!(formatter, "unchecked {text}")?;
         }
@@ -261,6 +340,7 @@ impl BatchRow {
             exclusion_us: timings.exclusion_us,
             readmission_us: timings.readmission_us,
             max_finality_ms: max_finality_us as f64 / 1000.0,
+            ..Self::default()
         }
     }
 }

@@ -166,6 +166,16 @@ fn to_silence(_: tokio::time::error::Elapsed) -> Status {
     Status::deadline_exceeded("the replica is silent")
 }
 
+fn list_reports(gateway: &Gateway) -> Vec<Body> {
+    let sample = gateway.usage.lock().get_last_sample();
+    let usage = sample.map(|sample| Body::Usage(encode(&sample).into()));
+    let hop_stats = Body::HopStats(encode(&gateway.intake.get_hop_stats()).into());
+    [Body::Status(encode(&gateway.get_status()).into()), hop_stats]
+        .into_iter()
+        .chain(usage)
+        .collect()
+}
+
 /// The stream ends when the [`Link`] is dropped.
 fn merge_requests(
     gateway: &Arc<Gateway>,
@@ -178,11 +188,7 @@ fn merge_requests(
             Ok(result) => {
                 vec![result.ok().map(|()| Body::SourceToken(*token.borrow_and_update()))?]
             }
-            Err(_) => {
-                let gateway = gateway.upgrade()?;
-                let hop_stats = encode(&gateway.intake.get_hop_stats()).into();
-                vec![Body::Status(encode(&gateway.get_status()).into()), Body::HopStats(hop_stats)]
-            }
+            Err(_) => list_reports(&*gateway.upgrade()?),
         };
         Some((stream::iter(bodies), (gateway, token)))
     });

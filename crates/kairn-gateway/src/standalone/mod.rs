@@ -18,7 +18,7 @@ mod uplink;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::{Connector, Listener, NetworkConfig, create_settlement_server, serve};
-use kairn_platform::Environment;
+use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
     GatewayInfo, GatewayStatus, MemberId, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey,
 };
@@ -86,6 +86,7 @@ impl GatewaySetup {
             network_id: self.network.compute_network_id(),
             seed_replicas: self.network.replicas,
             key: self.key,
+            usage: self.environment.record_usage(),
             environment: self.environment,
             connector: self.connector,
             #[cfg(feature = "misbehavior")]
@@ -113,6 +114,7 @@ struct Gateway {
     #[cfg(feature = "misbehavior")]
     misbehavior: watch::Receiver<Misbehavior>,
 
+    usage: Arc<Mutex<UsageHistory>>,
     intake: Intake,
     feed: Mutex<Feed>,
     upstream: Mutex<Upstream>,

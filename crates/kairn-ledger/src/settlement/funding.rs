@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use kairn_netting::legacy::Cover;
-use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection, RollReason};
+use kairn_protocol::{
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, MemberId, Rejection, RollReason,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -125,7 +127,33 @@ impl ShortfallSearch {
     }
 }
 
+/// Whether a member with trades in an open batch has answered its funding call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnswerState {
+    Answered,
+    Awaited,
+    /// The member is suspended, or missed an earlier call.
+    NotAwaited,
+}
+
 impl Settlement {
+    /// Returns each batch whose funding is open, with the members that have trades in it. It is for
+    /// monitoring, and no result depends on it.
+    pub fn iter_answer_states(
+        &self,
+    ) -> impl Iterator<Item = (BatchId, impl Iterator<Item = (MemberId, AnswerState)>)> {
+        self.open_batches.iter().map(|batch| {
+            let members = iter_member_ids().zip(&self.members).zip(&batch.caps);
+            let called = members.filter(|((member, _), _)| batch.frozen.has_trades(*member));
+            let states = called.map(|((member, state), caps)| match caps {
+                Some(_) => (member, AnswerState::Answered),
+                None if state.is_suspended || state.is_absent => (member, AnswerState::NotAwaited),
+                None => (member, AnswerState::Awaited),
+            });
+            (batch.frozen.batch_id, states)
+        })
+    }
+
     /// Returns whether the batch of [`Self::get_funding_batch`] need not wait for its timeout:
     /// every awaited member has answered, or nobody is short. It is advice for the leader, cheap
     /// enough to ask after every entry, and no result depends on it.

@@ -35,13 +35,13 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::snapshot::SettlementSnapshot;
 use self::{
     backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, carried::LastResolution,
     close::ClosedBatch, freeze::OpenBatch, freeze_preparation::PreparedFreeze,
     funding::AuthorisationOrigin, instructions::Instructions, register::Register,
     trade_list::TradeList,
 };
+pub use self::{funding::AnswerState, snapshot::SettlementSnapshot};
 use crate::{
     admitted::{AdmittedBody, AdmittedEntry, Reply},
     member_table::iter_member_ids,

@@ -166,6 +166,7 @@ async fn certify_batches(
             let attestations =
                 gather_attestations(node, Subject::Batch(batch_id), proposal.digest, signers)
                     .await?;
+            node.timelines.record_certificate(batch_id);
             let certificate = Certificate { result: proposal.result.clone(), attestations };
             let is_snapshot_due = node.snapshots.is_due(&node.config.tuning, batch_id);
             certified.send_replace(Some(SettleEntry {

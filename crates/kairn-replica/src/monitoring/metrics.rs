@@ -23,6 +23,7 @@ use super::{
     Console, ConsoleError,
     health::{ReplicaHealth, count_history_copies, list_replica_health},
     problems::{NETWORK_OUTAGE_CODES, update_problems},
+    timelines::register_timelines,
 };
 use crate::{durability, node::Node, readiness};
 
@@ -231,6 +232,8 @@ pub(super) async fn get_metrics(
     register_status(&mut registry, node);
     register_outages(&mut registry, node);
     register_last_batch(&mut registry, node);
+    let (totals, slip) = (node.timelines.get_totals(), node.slip.lock().get_total());
+    register_timelines(&mut registry, &totals, slip, &node.get_directory());
     register_peers(&mut registry, node);
     register_storage(&mut registry, node);
     register_recorded(&mut registry, node);

@@ -9,18 +9,19 @@ mod overview;
 mod problems;
 mod reports;
 mod samples;
+mod timelines;
 
 use std::sync::{Arc, OnceLock};
 
 use axum::{
     Json, Router,
     extract::State,
-    http::StatusCode,
+    http::{StatusCode, header::CONTENT_TYPE},
     middleware,
     response::{IntoResponse, Response},
     routing::get,
 };
-use kairn_http::{Server, Token, create_page_routes, require_token};
+use kairn_http::{JAVASCRIPT, Server, Token, create_page_routes, require_token};
 use kairn_platform::Environment;
 use parking_lot::Mutex;
 
@@ -91,12 +92,14 @@ fn create_router(console: Arc<Console>, token: Token) -> Router {
         include_str!("assets/sections.html"),
         include_str!("assets/main.js"),
     );
+    let script = ([(CONTENT_TYPE, JAVASCRIPT)], include_str!("assets/timelines.js"));
     Router::new()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/overview", get(overview::get_overview))
         .route("/v1/backlog", get(overview::list_backlogs))
         .route("/v1/batches/{batch_id}/exclusions", get(overview::list_exclusions))
         .route_layer(middleware::from_fn_with_state(token, require_token))
+        .route("/assets/timelines.js", get(script))
         .route("/livez", get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
         .with_state(console)

@@ -19,6 +19,7 @@ use super::{
     problems::update_problems,
     reports::{get_report, select_reports},
     samples::Sample,
+    timelines::{TimelineView, describe_timeline},
 };
 use crate::node::Node;
 
@@ -42,6 +43,8 @@ pub(super) struct Overview {
     samples: Vec<Sample>,
     /// The settled batches, oldest first.
     batches: Vec<BatchSummary>,
+    /// The frozen and settled batches that this process has timed, oldest first.
+    timelines: Vec<TimelineView>,
 }
 
 #[derive(Serialize)]
@@ -68,6 +71,8 @@ pub(super) struct ExclusionView {
     bic: Option<String>,
     asset: Option<String>,
     shortfall: String,
+    /// Whether the member answered its funding call, if this process still knows.
+    has_answered: Option<bool>,
 }
 
 fn summarise_batch(
@@ -91,6 +96,13 @@ fn summarise_batch(
         settled_value_share: (counts.value > 0)
             .then(|| counts.settled_value as f64 / counts.value as f64),
     }
+}
+
+fn list_timelines(node: &Node) -> Vec<TimelineView> {
+    let (directory, last_batch) = (node.get_directory(), node.pipeline.borrow().last_called.0);
+    let batch_ids = last_batch.saturating_sub(LISTED_BATCH_COUNT as u64) + 1..=last_batch;
+    let timelines = batch_ids.filter_map(|id| node.timelines.get_timeline(BatchId(id), node.id));
+    timelines.filter_map(|timeline| describe_timeline(timeline, &directory)).collect()
 }
 
 pub(super) async fn get_overview(
@@ -118,19 +130,26 @@ pub(super) async fn get_overview(
         replicas,
         gateways: node.relay.list_gateways(),
         samples: console.samples.lock().recent.iter().copied().collect(),
+        timelines: list_timelines(node),
         batches: select_reports(node, LISTED_BATCH_COUNT, |report, timings| {
             summarise_batch(report, timings, console.start_time_ms)
         }),
     }))
 }
 
-fn describe_exclusions(node: &Node, exclusions: &[Exclusion]) -> Vec<ExclusionView> {
+fn describe_exclusions(
+    node: &Node,
+    batch_id: BatchId,
+    exclusions: &[Exclusion],
+) -> Vec<ExclusionView> {
+    let members = node.timelines.get_timeline(batch_id, node.id).and_then(|it| it.members);
     let directory = node.get_directory();
     let describe = |exclusion: &Exclusion| ExclusionView {
         round: exclusion.round,
         bic: directory.get_bic(exclusion.member).map(str::to_owned),
         asset: directory.get_asset_name(exclusion.asset).map(str::to_owned),
         shortfall: exclusion.shortfall.to_string(),
+        has_answered: members.as_ref().map(|it| !it.is_answer_missing(exclusion.member)),
     };
     exclusions.iter().map(describe).collect()
 }
@@ -145,7 +164,7 @@ pub(super) async fn list_exclusions(
         let message = format!("batch {batch_id} is not one of the recent settled batches");
         ConsoleError(StatusCode::NOT_FOUND, "not_found", message)
     })?;
-    Ok(Json(describe_exclusions(node, &report.exclusions)))
+    Ok(Json(describe_exclusions(node, BatchId(batch_id), &report.exclusions)))
 }
 
 #[derive(Serialize)]

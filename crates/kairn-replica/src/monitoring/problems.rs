@@ -48,6 +48,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
             find_schedule_problem(&view, has_trades, time_ms)
                 .or_else(|| find_funding_problem(&batches)),
         );
+        problems.extend(node.slip.lock().find_problem(view.batch_interval_ms));
         problems.extend(find_clock_problem(view.ledger_time_ms, retention_days, time_ms));
         problems.extend(node.intake.metrics.lock().find_lasting_refusal().map(|refusal| {
             Problem::new_outage(

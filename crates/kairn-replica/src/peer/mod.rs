@@ -63,6 +63,8 @@ pub(crate) enum PeerRequest {
     SnapshotManifest,
     /// Answered with a `StorageStatus`, and the ranges of its missing batches that await verification.
     UnverifiedStorage,
+    /// Passes on members' reports for the timelines. Answered with nothing.
+    ShareVerifications(Vec<crate::timeline::Verification>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -122,6 +122,10 @@ impl PeerService {
                 let bundle = node.broadcast.bundles.get_bundle(id);
                 return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
             }
+            PeerRequest::ShareVerifications(verifications) => {
+                node.timelines.add_verifications(&verifications);
+                return Ok(encode(&()));
+            }
             PeerRequest::Retired => return Err(to_invalid_argument("the request is retired")),
             PeerRequest::Storage => return Ok(encode(&durability::get_storage_status(node))),
             PeerRequest::UnverifiedStorage => {

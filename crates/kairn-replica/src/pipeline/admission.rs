@@ -206,6 +206,7 @@ fn publish_directory(node: &Node, admission: &Admission) {
 
 fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     let (pipeline, parameters) = (admission.pipeline(), admission.directory().parameters());
+    let previous_view = *node.pipeline.borrow();
     node.update_pipeline(|view| {
         view.pipeline = pipeline;
         view.history_epoch = admission.history_epoch().id;
@@ -215,6 +216,8 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         view.batch_interval_ms = parameters.batch_interval_ms;
         view.funding_timeout_ms = parameters.funding_timeout_ms;
     });
+    let (view, is_serving) = (*node.pipeline.borrow(), *node.is_serving.borrow());
+    node.slip.lock().observe_entry(&previous_view, &view, is_serving);
     *node.signer_sets.lock() = admission.list_signer_sets();
     node.consensus.update_report(|report| report.applied.admission = index);
     node.admission_progress.send_modify(|progress| {

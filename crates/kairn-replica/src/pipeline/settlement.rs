@@ -51,10 +51,9 @@ pub(super) struct SettlementStage {
     next_freeze_step: Instant,
 }
 
-/// How long an entry and its steps took.
+/// How long the steps of an entry took.
 #[derive(Default)]
 struct EntryTimes {
-    total_us: u64,
     exclusion_us: u64,
     readmission_us: u64,
 }
@@ -145,13 +144,12 @@ impl SettlementStage {
             None => {}
         };
         let publish = |output: SettlementOutput, events: &EventBuffer| {
-            let times = EntryTimes { total_us: get_elapsed_us(start), ..times.take() };
             self.history.append(index, events)?;
             if let Some(progress) = output.progress {
                 if let Progress::Settled { report, .. } = &progress {
                     self.history.seal(report.certificate.result.batch_id, index)?;
                 }
-                record_progress(node, progress, &times);
+                record_progress(node, progress, start, times.take());
             }
             deliver_replies(node, index, output.replies, true);
             Ok::<_, ReplicaError>(())
@@ -174,21 +172,25 @@ fn get_elapsed_us(start: Instant) -> u64 {
     start.elapsed().as_micros() as u64
 }
 
-fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
+/// `start` is when the stage began to apply the entry.
+fn record_progress(node: &Node, progress: Progress, start: Instant, times: EntryTimes) {
     match progress {
-        Progress::Frozen { batch_id, positions_digest, .. } => {
-            node.batches.insert_frozen(batch_id, positions_digest, times.total_us);
+        Progress::Frozen { batch_id, positions_digest, close_time_ms } => {
+            node.batches.insert_frozen(batch_id, positions_digest, get_elapsed_us(start));
+            let (age, directory) = (measure_close_age(node, close_time_ms), node.get_directory());
+            node.timelines.record_freeze(batch_id, start, age, directory.member_count());
             publish_calls(node, batch_id);
             node.urgent_events.send_replace(());
         }
         Progress::FundingClosed(proposal) => {
             let batch_id = proposal.result.batch_id;
             node.attestations.sign(&node.key, Subject::Batch(batch_id), proposal.digest);
+            node.timelines.record_close(batch_id, start);
             node.batches.update(batch_id, |batch| {
                 batch.settlement_digest = Some(proposal.digest);
-                let EntryTimes { total_us, exclusion_us, readmission_us } = *times;
+                let EntryTimes { exclusion_us, readmission_us } = times;
                 batch.timings = Some(BatchTimings {
-                    close_funding_us: total_us,
+                    close_funding_us: get_elapsed_us(start),
                     exclusion_us,
                     readmission_us,
                     ..batch.timings.unwrap_or_default()
@@ -199,6 +201,7 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
         Progress::Settled { report, .. } => {
             node.urgent_events.send_replace(());
             let batch_id = report.certificate.result.batch_id;
+            node.timelines.record_settlement(batch_id, start);
             let finality_ms = node
                 .environment
                 .get_time_ms()
@@ -208,7 +211,7 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
                 node.metrics.record_finality(finality_ms);
             }
             node.batches.update(batch_id, |batch| {
-                let timings = BatchTimings { settle_us: times.total_us, finality_ms, ..batch.timings.unwrap_or_default() };
+                let timings = BatchTimings { settle_us: get_elapsed_us(start), finality_ms, ..batch.timings.unwrap_or_default() };
                 let counts = &report.counts;
                 tracing::info!(%batch_id, counts.settled_count, counts.rolled_count, counts.excluded_count, ?timings, "settled");
                 batch.timings = Some(timings);
@@ -219,6 +222,13 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
     }
 }
 
+/// Returns the time since `close_time_ms` by a majority's clocks, unless the replica may be replaying.
+fn measure_close_age(node: &Node, close_time_ms: u64) -> Option<Duration> {
+    let majority_time = node.consensus.get_majority_time();
+    let time_ms = majority_time.map_or(node.environment.get_time_ms(), |it| it.time_ms);
+    node.is_serving.borrow().then(|| Duration::from_millis(time_ms.saturating_sub(close_time_ms)))
+}
+
 fn publish_calls(node: &Node, batch_id: BatchId) {
     node.consensus.update_report(|report| report.last_called = batch_id);
     node.update_pipeline(|view| view.last_called = batch_id);
@@ -227,6 +237,7 @@ fn publish_calls(node: &Node, batch_id: BatchId) {
 /// Publishes a state that came from a snapshot, in which one batch may be frozen.
 fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.batches.clear();
+    node.timelines.clear_records();
     let batch_id = settlement.chain().batch_id.next();
     if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
         node.batches.insert_frozen(batch_id, positions_digest, 0);
@@ -237,9 +248,11 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 }
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
+    let is_ready = settlement.is_funding_ready();
+    node.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {
         // A batch can cease to be ready before it closes, as during a pause.
-        let last_funded = BatchId(batch_id.0 - u64::from(!settlement.is_funding_ready()));
+        let last_funded = BatchId(batch_id.0 - u64::from(!is_ready));
         node.update_pipeline(|view| view.last_funded = last_funded);
     }
     node.consensus.update_report(|report| report.applied.settlement = index);

@@ -159,6 +159,11 @@ impl Access {
         matches!(self.principal, Principal::Auditor(_))
     }
 
+    /// Returns whether the caller may see which members were excluded, late or silent.
+    pub fn may_read_reports(&self) -> bool {
+        self.is_auditor() || self.principal == Principal::Operator
+    }
+
     /// A member may read its own stream and account, and an auditor any.
     pub fn may_read(&self, stream: StreamId) -> bool {
         self.is_auditor()

@@ -1,6 +1,7 @@
 //! Answers each [`Query`].
 
 mod issuer;
+mod timings;
 
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
@@ -50,13 +51,17 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::MarkedDates { trade_ids } => {
             Answer::MarkedDates(find_marked_dates(access, trade_ids).await?)
         }
+        Query::CloseTimeline { batch_id } => timings::get_timeline(access, batch_id)?,
+        Query::ReportVerifications { ages_us } => timings::add_report(access, &ages_us)?,
+        Query::ScheduleSlip => Answer::ScheduleSlip(access.node.slip.lock().get_total()),
+        Query::Usage { start_ms, end_ms } => timings::list_usage(access, start_ms..end_ms)?,
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
             let mut problems = crate::monitoring::update_problems(&access.node);
-            problems.retain(|problem| problem.is_outage || may_read_reports(access));
+            problems.retain(|problem| problem.is_outage || access.may_read_reports());
             Answer::Problems(problems)
         }
-        Query::Backlog if may_read_reports(access) => {
+        Query::Backlog if access.may_read_reports() => {
             access.synchronize_settlement().await?;
             Answer::Backlog(
                 access.run_read(|node| node.settlement.lock().list_member_backlogs()).await,
@@ -136,10 +141,6 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
     })
 }
 
-fn may_read_reports(access: &Access) -> bool {
-    access.is_auditor() || access.principal == Principal::Operator
-}
-
 /// A settled batch needs no read barrier. A replica without a majority still refuses it, because a
 /// restore that it has missed may have abandoned the batch.
 async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Result<(), Status> {
@@ -200,7 +201,7 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
         });
     }
     // A report names the excluded members and their shortfalls.
-    let may_read_report = may_read_reports(access);
+    let may_read_report = access.may_read_reports();
     Ok(view.map(|view| BatchView {
         // Until a majority has signed it, the digest is only this replica's result.
         settlement_digest: view.settlement_digest.filter(|_| view.certificate.is_some()),

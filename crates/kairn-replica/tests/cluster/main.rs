@@ -15,3 +15,4 @@ mod overload;
 mod repair;
 mod replica_changes;
 mod second_processes;
+mod timelines;

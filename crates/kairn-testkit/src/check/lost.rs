@@ -108,6 +108,7 @@ impl LostMembers {
             ack_latencies: Vec::new(),
             ack_timeline: Default::default(),
             latency_timeline: Default::default(),
+            timings: Default::default(),
             movements: Default::default(),
             closing_balances: Default::default(),
             closing_batch: BatchId(0),

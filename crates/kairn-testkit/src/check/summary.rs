@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{AssetDigest, SetDigest, hash_transfer};
 use crate::{
-    member::{AckTimeline, LatencyTimeline},
+    member::{AckTimeline, LatencyTimeline, MemberTimings},
     record::compute_checksum,
 };
 
@@ -24,6 +24,7 @@ pub struct MemberSummary {
     pub ack_timeline: AckTimeline,
     /// Empty in a local run without faults.
     pub latency_timeline: LatencyTimeline,
+    pub timings: MemberTimings,
     /// Deposits less withdrawals, from the member's stream.
     pub movements: AssetDigest,
     /// The balances that a replica reported at the end, and its last settled batch at that time.
@@ -76,6 +77,8 @@ pub struct BatchSummary {
     /// The run's time at which the member held the verified statement.
     pub final_time_us: u64,
     pub finality_us: u64,
+    /// From the scheduled close until the member had verified its funding call.
+    pub call_us: Option<u64>,
 }
 
 impl MemberSummary {

@@ -7,7 +7,7 @@ use kairn_member::NewTrade;
 use kairn_protocol::*;
 use kairn_scenario::ScheduledTrade;
 
-use super::{AckTimeline, LatencyTimeline, stream_record::get_batch};
+use super::{AckTimeline, IntervalLatencies, LatencyTimeline, stream_record::get_batch};
 use crate::check::{BatchSummary, hash_trade, hash_trade_id};
 
 /// A set of trade numbers. A group's numbers are consecutive and take one range.
@@ -70,6 +70,7 @@ pub struct AckRecord {
     pub first_submission_us: Option<u64>,
     latencies_us: Histogram<u64>,
     pub timeline: AckTimeline,
+    pub interval_latencies: IntervalLatencies,
     /// Only the report of a fault needs it.
     pub latency_timeline: Option<LatencyTimeline>,
 }
@@ -91,7 +92,15 @@ impl AckRecord {
             latencies_us,
             timeline,
             latency_timeline,
+            interval_latencies: IntervalLatencies::default(),
         }
+    }
+
+    /// Also records the latencies by batch interval.
+    pub fn with_schedule(self, plan: &crate::RunPlan) -> Self {
+        let (first_close_ms, interval_ms) =
+            (plan.compute_first_close_ms(), plan.parameters.batch_interval_ms);
+        Self { interval_latencies: IntervalLatencies::new(first_close_ms, interval_ms), ..self }
     }
 
     /// Records that the member's next `trades`, at least one, were answered at `time_us`.
@@ -101,7 +110,7 @@ impl AckRecord {
         for trade in trades {
             let latency_us = time_us.saturating_sub(trade.time_us);
             self.latencies_us += latency_us;
-
+            self.interval_latencies.record_latency(trade.time_us, latency_us);
             if let Some(timeline) = &mut self.latency_timeline {
                 timeline.record_latency(trade.time_us, latency_us);
             }

@@ -13,7 +13,9 @@ use futures::{
     stream::FuturesUnordered,
 };
 use kairn_client::Client;
+use kairn_platform::UsageHistory;
 use kairn_protocol::{BatchId, MemberId, Outcome, TradeAck};
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,12 +42,16 @@ pub struct MemberGroup {
     pub plan: Arc<RunPlan>,
     clock: Cell<RunClock>,
     counters: Arc<LoadCounters>,
+    /// Of this process.
+    usage: Arc<Mutex<UsageHistory>>,
 }
 
 impl MemberGroup {
     pub fn new(members: Vec<Member>, plan: Arc<RunPlan>, clock: RunClock) -> Self {
+        let usage =
+            members.first().map(|it| it.endpoint.environment.record_usage()).unwrap_or_default();
         let members = members.into_iter().map(Arc::new).collect();
-        Self { members, plan, clock: clock.into(), counters: Arc::default() }
+        Self { members, plan, clock: clock.into(), counters: Arc::default(), usage }
     }
 
     /// Returns all members but the probe member.
@@ -202,9 +208,16 @@ impl MemberGroup {
     /// Returns each member's summary, and its answers if it kept them.
     pub async fn summarise_members(&self) -> Result<Vec<(MemberSummary, Vec<TradeAck>)>> {
         let permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        let (origin_ms, period) =
+            (self.get_clock().get_start_time_ms(), self.plan.compute_load_period_ms());
+        let usage =
+            self.usage.lock().measure_period(origin_ms + period.start..origin_ms + period.end);
         let summarise = async |member: &Arc<Member>| {
             let _permit = permits.acquire().await?;
-            let summary = member.summarise().await;
+            let mut summary = member.summarise().await;
+            if let Ok((summary, _)) = &mut summary {
+                summary.timings.process_usage = usage.map(|usage| (self.members[0].id, usage));
+            }
             summary.with_context(|| format!("member {} cannot summarise its record", member.id))
         };
         try_join_all(self.members.iter().map(summarise)).await

@@ -8,6 +8,7 @@ mod load;
 mod matching;
 mod stream_record;
 mod timeline;
+mod timings;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -29,6 +30,7 @@ use kairn_protocol::*;
 use parking_lot::Mutex;
 use stream_record::{StreamObserver, StreamRecord};
 pub use timeline::{AckTimeline, LatencyTimeline};
+pub use timings::{IntervalLatencies, MemberTimings};
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -111,7 +113,7 @@ impl Member {
             id,
             direct_client: (plan.get_probe_member() == Some(id)).then(|| endpoint.create_client()),
             endpoint,
-            ack_record: AckRecord::new(id, events.is_some()).into(),
+            ack_record: AckRecord::new(id, events.is_some()).with_schedule(plan).into(),
             disk_error: None.into(),
             has_failed_over: false.into(),
             recorder: recorder.clone(),
@@ -373,6 +375,11 @@ impl Member {
             ack_latencies: acks.list_latencies(),
             ack_timeline: std::mem::take(&mut acks.timeline),
             latency_timeline: acks.latency_timeline.take().unwrap_or_default(),
+            timings: MemberTimings {
+                interval_latencies: std::mem::take(&mut acks.interval_latencies),
+                hop_stats: node.get_hop_stats(),
+                process_usage: None,
+            },
             movements: Default::default(),
             closing_balances: account
                 .holdings

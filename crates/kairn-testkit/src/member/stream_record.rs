@@ -196,6 +196,8 @@ impl Observer for StreamObserver {
 
     fn on_funding_called(&self, log_index: LogIndex, call: &FundingCall) {
         self.record_once(log_index, |record| {
+            let call_us = record.clock.map(|clock| clock.measure_finality_us(call.close_time_ms));
+            get_batch(&mut record.batches, call.batch_id).call_us = call_us;
             record.forward_event(log_index, || Event::FundingCalled(call.clone().into()));
         });
         if self.recorder.is_enabled() {

@@ -73,6 +73,13 @@ impl AckTimeline {
         self.last_ack_ms = self.last_ack_ms.max(other.last_ack_ms);
     }
 
+    /// Returns the share of `period_ms` in which trades were waiting.
+    pub fn compute_waiting_share(&self, period_ms: Range<u64>) -> f64 {
+        let times_ms = period_ms.start..period_ms.end.min(self.last_ack_ms);
+        let waiting_ms = times_ms.filter(|time_ms| self.waiting.contains(*time_ms)).count();
+        waiting_ms as f64 / (period_ms.end - period_ms.start).max(1) as f64
+    }
+
     /// Returns the longest time within `period_ms` in which trades were waiting and no
     /// acknowledgement arrived.
     pub fn compute_longest_gap_ms(&self, period_ms: Range<u64>) -> u64 {

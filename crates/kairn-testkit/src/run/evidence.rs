@@ -77,6 +77,11 @@ pub async fn check_run(
     monitor.report_usage(&mut report);
     report.split_members(&evidence.summaries, plan);
     report.settled_share = SettledShares::from_reports(plan, &evidence.reports);
+    report.split_batches(&evidence, plan);
+    if options.output_directory.is_some() {
+        let servers = super::timings::fetch_server_timings(monitor, plan, &evidence).await;
+        report.timings = Some(crate::report::RunTimings::new(servers, plan, &evidence));
+    }
     // A trade that is accepted just before a close may get its match just after it.
     let allows_rolls = options.allows_rolls || plan.is_matched();
     if let Some(expected) = count_funded_trades(plan).filter(|_| !allows_rolls) {

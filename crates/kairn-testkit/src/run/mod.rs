@@ -6,6 +6,7 @@ mod monitor;
 mod network_record;
 mod provision;
 mod result_files;
+mod timings;
 
 use std::{path::Path, time::Duration};
 

@@ -1,14 +1,22 @@
 //! `kairn batch`: one frozen or settled batch.
 
+mod timeline;
+
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use kairn_client::{Client, Directory, DirectoryCache};
-use kairn_protocol::{BatchId, BatchReport, BatchView, ReplicaId};
+use kairn_protocol::{BatchId, BatchReport, BatchView, CloseTimeline, ReplicaId};
 use serde::Serialize;
 
+use self::timeline::{TimelineOutput, describe_answer, format_timeline};
 use crate::{
     output::{Output, format_fields, format_optional, format_table, format_time},
     session::SessionArgs,
 };
+
+/// A replica that is slower than this contributes no timeline.
+const TIMELINE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct BatchArgs {
@@ -26,6 +34,8 @@ struct BatchOutput {
     phase: &'static str,
     #[serde(flatten)]
     view: BatchView,
+    /// `None` if no replica has the batch in memory.
+    timeline: Option<TimelineOutput>,
 }
 
 pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
@@ -35,7 +45,11 @@ pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
         let mut view = get_batch(&replica, &args).await?;
         let has_exclusions = view.report.as_ref().is_some_and(|it| !it.exclusions.is_empty());
         let names = DirectoryCache::default();
-        if has_exclusions && !output.is_json {
+        let timelines = replica.with_timeout(TIMELINE_TIMEOUT).list_timelines(view.batch_id).await;
+        let timeline = CloseTimeline::select_best(&timelines).cloned();
+        if has_exclusions && !output.is_json
+            || timeline.as_ref().is_some_and(|it| it.members.is_some())
+        {
             names.refresh(&client).await?;
         }
         view.settlement_digest = view.certificate.as_ref().map(|it| it.result.compute_digest());
@@ -44,7 +58,11 @@ pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
             None if replica.get_status().await?.pipeline.last_closed >= view.batch_id => "settling",
             None => "funding",
         };
-        let batch = BatchOutput { phase, view };
+        let batch = BatchOutput {
+            phase,
+            view,
+            timeline: timeline.map(|it| TimelineOutput::new(it, &names.get())),
+        };
         output.print(&batch, || format_batch(&batch, &names.get()))
     })
 }
@@ -63,7 +81,9 @@ async fn get_batch(client: &Client, args: &BatchArgs) -> anyhow::Result<BatchVie
     view.with_context(|| format!("batch {batch_id} has not frozen; see `kairn status`"))
 }
 
-fn format_batch(BatchOutput { phase, view }: &BatchOutput, directory: &Directory) -> String {
+fn format_batch(batch: &BatchOutput, directory: &Directory) -> String {
+    let BatchOutput { phase, view, timeline } = batch;
+    let steps = timeline.as_ref().map(|it| format_timeline(it, directory)).unwrap_or_default();
     let mut fields = vec![
         ("batch", view.batch_id.to_string()),
         ("phase", phase.to_string()),
@@ -78,7 +98,7 @@ fn format_batch(BatchOutput { phase, view }: &BatchOutput, directory: &Directory
     }
     fields.extend(view.timings.map(|it| ("finality", format!("{} ms", it.finality_ms))));
     let Some(BatchReport { counts, exclusions, .. }) = &view.report else {
-        return format_fields(fields);
+        return format!("{}\n{steps}", format_fields(fields));
     };
     fields.extend([
         ("trades", format!("{} ({} retried)", counts.trade_count, counts.retried_count)),
@@ -93,10 +113,12 @@ fn format_batch(BatchOutput { phase, view }: &BatchOutput, directory: &Directory
         [
             exclusion.round.to_string(),
             format_optional(directory.get_bic(exclusion.member)),
+            describe_answer(timeline.as_ref(), exclusion.member).to_owned(),
             format_optional(directory.get_asset_name(exclusion.asset)),
             exclusion.shortfall.to_string(),
         ]
     });
-    let table = format_table([">round", "excluded", "asset", ">shortfall"], rows);
-    format!("{}\n{}", format_fields(fields), if exclusions.is_empty() { "" } else { &table })
+    let table = format_table([">round", "excluded", "funding call", "asset", ">shortfall"], rows);
+    let table = if exclusions.is_empty() { String::new() } else { format!("{table}\n") };
+    format!("{}\n{table}{steps}", format_fields(fields))
 }

@@ -10,7 +10,8 @@ use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     Answer, BatchId, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem,
-    Query, RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
+    Query, RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, ScheduleSlip,
+    StorageStatus,
 };
 use serde::Serialize;
 
@@ -44,6 +45,8 @@ pub struct NetworkStatus {
     history_copies: Option<HistoryCopies>,
     /// An accepted activation whose first batch has not frozen.
     pending_rules: Option<PendingRules>,
+    /// The most that any replica has seen since it started.
+    schedule_slip: Option<ScheduleSlip>,
     /// Outages first.
     pub problems: Vec<Problem>,
     pub replicas: Vec<ReplicaEntry>,
@@ -67,6 +70,8 @@ pub struct ReplicaEntry {
     network: Option<NetworkView>,
     #[serde(skip)]
     problems: Vec<Problem>,
+    #[serde(skip)]
+    slip: Option<ScheduleSlip>,
     error: Option<String>,
     /// Whether it has refused the network or the key.
     #[serde(skip)]
@@ -159,6 +164,7 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
         pending_rules: (activation.ok().flatten())
             .filter(|(_, version)| view.is_some_and(|view| view.rules_version < *version))
             .map(|(first_batch, version)| PendingRules { version, first_batch }),
+        schedule_slip: replicas.iter().filter_map(|it| it.slip).max_by_key(|slip| slip.slip_ms),
         problems: merge_problems(&replicas, is_available, view),
         replicas,
         gateways,
@@ -226,11 +232,12 @@ fn merge_problems(
 
 async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
     let client = client.with_replica(replica.id);
-    let (status, storage, network, problems) = tokio::join!(
+    let (status, storage, network, problems, slip) = tokio::join!(
         client.get_status(),
         client.query(&Query::Storage),
         client.query(&Query::Network { is_linearizable: false }),
         client.query(&Query::Problems),
+        client.get_schedule_slip(),
     );
     ReplicaEntry {
         id: replica.id,
@@ -250,6 +257,7 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
             Err(ClientError::WrongNetwork(_) | ClientError::UnknownKey(_))
         ),
         status: status.ok(),
+        slip: slip.ok(),
         problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },
         network: if let Ok(Answer::Network(view)) = network { Some(view) } else { None },

@@ -16,4 +16,5 @@ mod recovery;
 mod release_fixture;
 mod repair;
 mod runs;
+mod timings;
 mod upgrades;

@@ -337,6 +337,10 @@ fn distributed_run_drains_the_mixed_workload_with_three_batches_in_flight() {
     run_distributed_members(&workspace, directories, false);
     let report = workspace.get_json("load merge summaries --output results");
     assert_eq!([&report["pending"], &report["max_batches_in_flight"]], [0, 3]);
+    let timings = workspace.read_file("results/timings.md");
+    for start in ["leader", "follower", "member K", "`funding`", "`member_queue`"] {
+        assert!(crate::timings::read_figures(&timings, start).len() >= 3, "{start}: {timings}");
+    }
     let verdict = workspace.get_json("load verify summaries");
     assert!(!verdict["unchecked"].to_string().contains("every trade settles"), "{verdict}");
     assert!(verdict["counts"]["rolls"].as_u64() > Some(0), "{verdict}");

@@ -4,6 +4,7 @@ import { createBarChart, createLineChart } from "./chart.js";
 import { createBadge, createElement, createNote, createTable, setContent, setSummary } from "./dom.js";
 import * as format from "./format.js";
 import { fetchJson, runPage } from "./session.js";
+import { showTimelines } from "./timelines.js";
 
 const REFRESH_INTERVAL_MS = 500;
 const PHASES = ["Collecting", "Funding", "Settling", "Final"];
@@ -116,11 +117,13 @@ function showCharts({ samples, batches }) {
 }
 
 function createRound([round, exclusions], currency) {
-  const badges = exclusions.map(({ bic, asset, shortfall }) => {
+  const badges = exclusions.map(({ bic, asset, shortfall, has_answered }) => {
+    // The shortfall of a member without an authorisation says nothing about its assets.
+    if (has_answered === false) return createBadge(`${bic} did not answer`, "neutral");
     const amount = format.formatAmount(shortfall, asset, currency);
     const text = asset === currency ? amount : `${amount} ${asset}`;
-    const badge = createBadge(`${bic} −${text}`, round === 1 ? "bad" : "warning");
-    badge.title = `${bic} was short of ${text}`;
+    const badge = createBadge(`${bic} −${text}${has_answered ? "" : " or no answer"}`, round === 1 ? "bad" : "warning");
+    badge.title = `${bic} was short of ${text}${has_answered ? "" : ", or did not answer"}`;
     return badge;
   });
   const count = createNote(format.formatCount(badges.length, "member"));
@@ -269,6 +272,7 @@ async function refreshPage() {
   const { status } = overview.replicas.find(({ id }) => id === overview.replica_id);
   showSummary(overview, status);
   showPipeline(overview, status);
+  showTimelines(overview);
   showCharts(overview);
   showReplicas(overview);
   showGateways(overview);

@@ -112,6 +112,9 @@ fn handle_request(
             let stats = decode(&stats).unwrap_or_default();
             node.relay.links.lock().entry(gateway).and_modify(|link| link.hop_stats = stats);
         }
+        Some(Body::Usage(usage)) if usage.len() <= MAX_STATUS_BYTES => {
+            node.gateway_usage.add_sample(gateway, &usage, &node.get_directory());
+        }
         _ => {}
     }
     Ok(())

@@ -7,13 +7,15 @@ use kairn_testkit::{
     LatencyLimits, RunPlan, WorkloadPlan, WorkloadSpec, find_max_rate, run_locally,
 };
 
-use super::{LocalRunArgs, WorkloadArgs, print_report};
+use super::{LocalRunArgs, TimingsArgs, WorkloadArgs, print_and_write_report};
 
 #[derive(Debug, clap::Args)]
 pub struct BenchArgs {
-    /// Write the result files to this directory
+    /// Write the result files and timings.md to this directory
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    timings: TimingsArgs,
     #[command(flatten)]
     workload: WorkloadArgs,
     /// Trades per second, or `max` to search for the highest rate within the latency limits
@@ -51,6 +53,7 @@ fn parse_rate(text: &str) -> Result<Rate, ParseIntError> {
 
 pub fn run(args: BenchArgs) -> anyhow::Result<()> {
     let spec = args.workload.build_spec();
+    let floor = args.timings.load_floor()?;
     let build_plan = |rate| {
         let (member_count, instrument_count, seed) =
             (args.members, args.instruments, args.run.seed);
@@ -59,7 +62,9 @@ pub fn run(args: BenchArgs) -> anyhow::Result<()> {
         RunPlan::from_workload(&plan)?.with_speed(args.run.speed)
     };
     let report = match args.rate.unwrap_or(Rate::Fixed(spec.rate)) {
-        Rate::Fixed(rate) => run_locally(build_plan(rate)?, &args.run.build_options(args.output)?)?,
+        Rate::Fixed(rate) => {
+            run_locally(build_plan(rate)?, &args.run.build_options(args.output.clone())?)?
+        }
         Rate::Max => {
             ensure!(
                 args.output.is_none(),
@@ -73,5 +78,5 @@ pub fn run(args: BenchArgs) -> anyhow::Result<()> {
             find_max_rate(first_rate, limits, &args.run.build_options(None)?, build_plan)?
         }
     };
-    print_report(&report)
+    print_and_write_report(&report, args.output.as_deref(), floor)
 }

@@ -10,7 +10,7 @@ use kairn_testkit::{
     merge_run, probe_run, provision_network, run_members, verify_run,
 };
 
-use super::{create_progress_sink, print_report};
+use super::{TimingsArgs, create_progress_sink, print_and_write_report};
 use crate::{
     block_on,
     output::{Output, format_time},
@@ -68,9 +68,11 @@ enum Step {
     Merge {
         /// The directory that holds every member's summary, at any depth
         summaries: PathBuf,
-        /// The directory for report.json and replica_digests.csv
+        /// The directory for report.json, timings.md and replica_digests.csv
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
+        #[command(flatten)]
+        timings: TimingsArgs,
         #[command(flatten)]
         network: NetworkArgs,
         /// When to recompute the whole history, on top of the members' checks
@@ -144,16 +146,18 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
             summaries,
             output: output_directory,
             network,
+            timings,
             audit,
             allow_rolls,
             limits,
         } => {
+            let floor = timings.load_floor()?;
             let options = MergeOptions { audit_mode: audit, allows_rolls: allow_rolls, limits };
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
             let merge =
                 merge_run(&layout, &plan, &summaries, &output_directory, options, &progress);
-            print_report(&block_on(merge)?)
+            print_and_write_report(&block_on(merge)?, Some(&output_directory), floor)
         }
         Step::Floor(floor) => super::floor::run(floor, args.plan, output),
         Step::Drain { output: output_directory, network } => {

@@ -9,12 +9,16 @@ pub mod init;
 pub mod load;
 pub mod simulate;
 
-use std::{io::Write, path::PathBuf, sync::Arc};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::ensure;
 
 use kairn_testkit::{
-    AuditMode, FaultKind, FaultScope, LocalRunOptions, Progress, ProgressSink, Report,
+    AuditMode, FaultKind, FaultScope, Floor, LocalRunOptions, Progress, ProgressSink, Report,
     WorkloadKind, WorkloadSpec,
 };
 
@@ -142,6 +146,22 @@ pub struct LocalRunArgs {
     keep_data: bool,
 }
 
+/// The options of `timings.md`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TimingsArgs {
+    /// The JSON that `kairn load floor` printed on the same machines, as the limit in timings.md
+    /// [default: an estimate from the round trip and fdatasync times]
+    #[arg(long, value_name = "FILE", requires = "output")]
+    floor: Option<PathBuf>,
+}
+
+impl TimingsArgs {
+    /// Call this before the run, which a bad file must not waste.
+    fn load_floor(&self) -> anyhow::Result<Option<Floor>> {
+        self.floor.as_deref().map(Floor::load).transpose()
+    }
+}
+
 #[derive(Clone, Debug)]
 enum FaultList {
     All,
@@ -214,6 +234,16 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
     let result = ensure_checks_passed(report);
     Output { is_json: true }.print(report, String::new)?;
     result
+}
+
+/// Like [`print_report`], and writes `timings.md` even if a check failed.
+fn print_and_write_report(
+    report: &Report,
+    output_directory: Option<&Path>,
+    floor: Option<Floor>,
+) -> anyhow::Result<()> {
+    let written = output_directory.map(|directory| report.write_timings(directory, floor));
+    print_report(report).and(written.unwrap_or(Ok(())))
 }
 
 fn ensure_checks_passed(report: &Report) -> anyhow::Result<()> {

@@ -73,6 +73,10 @@ fn format_summary(network: &NetworkStatus) -> String {
             ("trades", format!("{accepted} accepted, {settled} settled or cancelled")),
         ]);
     }
+    fields.extend(network.schedule_slip.filter(|slip| slip.slip_ms > 0).map(|slip| {
+        let (seconds, count) = (slip.slip_ms as f64 / 1000.0, slip.skipped_close_count);
+        ("schedule", format!("slipped by {seconds:.1} s, in {count} skipped closes"))
+    }));
     fields.extend(network.rules_version.map(|version| ("rules", version.to_string())));
     fields.extend(network.pending_rules.as_ref().map(|pending| {
         ("pending", format!("rules {} from batch {}", pending.version, pending.first_batch))
