@@ -10,13 +10,25 @@ pub(crate) struct Grouped<T> {
     values: Vec<T>,
 }
 
-impl<T: Copy + Default> Grouped<T> {
+impl<T: Copy> Grouped<T> {
     /// Groups `(key, value)` pairs, and keeps the order of the values of each key.
-    pub fn new(key_count: usize, pairs: impl Iterator<Item = (usize, T)> + Clone) -> Self {
+    pub fn new(key_count: usize, pairs: impl Iterator<Item = (usize, T)> + Clone) -> Self
+    where
+        T: Default,
+    {
+        Self::with_placeholder(key_count, pairs, T::default())
+    }
+
+    /// Like [`Self::new`]. `placeholder` fills the array before the values are written.
+    pub fn with_placeholder(
+        key_count: usize,
+        pairs: impl Iterator<Item = (usize, T)> + Clone,
+        placeholder: T,
+    ) -> Self {
         // `offsets[key + 1]` is the write cursor of `key`, and so ends as the start of `key + 1`.
         let mut offsets = vec![0u32; key_count + 1];
         pairs.clone().for_each(|(key, _)| offsets[key + 1] += 1);
-        let mut values = vec![T::default(); convert_counts_to_starts(&mut offsets, 0) as usize];
+        let mut values = vec![placeholder; convert_counts_to_starts(&mut offsets, 0) as usize];
         pairs.for_each(|(key, value)| {
             let cursor = &mut offsets[key + 1];
             values[*cursor as usize] = value;
@@ -46,9 +58,19 @@ impl<T: Copy + Default> Grouped<T> {
         }
     }
 
+    #[inline]
+    pub fn get_mut(&mut self, key: usize) -> &mut [T] {
+        &mut self.values[self.offsets[key] as usize..self.offsets[key + 1] as usize]
+    }
+
     /// Returns the number of values whose key is less than `key`.
     pub fn count_before(&self, key: usize) -> usize {
         self.offsets.get(key).map_or(self.count_values(), |offset| *offset as usize)
+    }
+
+    /// Returns all values, in ascending order of key.
+    pub fn values(&self) -> &[T] {
+        &self.values
     }
 
     pub fn count_values(&self) -> usize {

@@ -1,9 +1,13 @@
 //! Deterministic multilateral netting. This crate has no I/O, clock, float or unordered iteration,
 //! and gives the same result on any thread count.
 
+pub mod close;
+mod cover;
 mod grouping;
 pub mod legacy;
+mod pairs;
 mod parallelism;
 mod prefetch;
 
+pub use cover::Cover;
 pub use parallelism::Parallelism;

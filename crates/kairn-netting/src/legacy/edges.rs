@@ -4,6 +4,7 @@ use std::hint::select_unpredictable;
 
 use kairn_protocol::{MemberId, Trade};
 
+pub(crate) use crate::pairs::{count_pairs, get_pair_index};
 use crate::{Parallelism, legacy::FrozenBatch};
 
 /// A pair of members, with `low < high`.
@@ -22,18 +23,6 @@ pub(crate) struct CashTotals {
     /// The sum of the member's debit edges.
     pub worst_case: u128,
     pub gross_purchases: u128,
-}
-
-/// Returns the number of unordered pairs of `member_count` members.
-pub(crate) fn count_pairs(member_count: usize) -> usize {
-    member_count * member_count.saturating_sub(1) / 2
-}
-
-/// Returns the index of an unordered pair of distinct members in a triangular matrix.
-#[inline]
-pub(crate) fn get_pair_index(first: MemberId, second: MemberId) -> usize {
-    let (low, high) = select_unpredictable(first < second, (first, second), (second, first));
-    count_pairs(high.to_index()) + low.to_index()
 }
 
 /// The cash of a part of a batch.

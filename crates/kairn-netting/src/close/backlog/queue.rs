@@ -1,0 +1,252 @@
+//! An ordered list of waiting trades that finds the oldest one below a size without reading the rest.
+//!
+//! It is a B-tree of two levels. Each chunk knows the least size class of its entries.
+
+/// The most entries of a chunk.
+const CHUNK_LENGTH: usize = 128;
+/// Chunks grow by this many entries, because doubling would waste a quarter of the memory.
+const GROWTH_LENGTH: usize = 8;
+/// The bits of a size that its class keeps, below the highest.
+const MANTISSA_BITS: u32 = 9;
+
+/// The class of an entry that no limit admits: a purchase, or a sale that waits for cash.
+pub(in crate::close) const UNBLOCKED: u16 = u16::MAX;
+
+/// Returns a class that does not fall as `size` grows, and is below [`UNBLOCKED`].
+#[inline]
+pub(in crate::close) fn get_size_class(size: u64) -> u16 {
+    let shift = (size | 1).ilog2().saturating_sub(MANTISSA_BITS);
+    ((u64::from(shift) << MANTISSA_BITS) + (size >> shift)) as u16
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::close) struct Entry {
+    /// The trade's index in its shard's store.
+    pub index: u32,
+    /// In a grouped queue, the member. In a cash queue, the shard.
+    pub tag: u16,
+    pub class: u16,
+}
+
+#[derive(Debug)]
+struct Chunk {
+    /// A lower bound of its entries' keys, and above all those of the previous chunk.
+    first_key: u128,
+    min_class: u16,
+    entries: Vec<Entry>,
+}
+
+impl Chunk {
+    fn update_min_class(&mut self) {
+        self.min_class = self.entries.iter().map(|entry| entry.class).min().unwrap_or(UNBLOCKED);
+    }
+}
+
+/// A point between two entries. It is valid until the queue changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::close) struct Cursor {
+    chunk: u32,
+    offset: u16,
+    group: u16,
+}
+
+/// Entries, oldest first. If `IS_GROUPED`, they are ordered by tag first.
+#[derive(Debug, Default)]
+pub(in crate::close) struct Queue<const IS_GROUPED: bool> {
+    chunks: Vec<Chunk>,
+    length: usize,
+    /// An upper bound of the entries' orders.
+    max_order: u128,
+}
+
+impl<const IS_GROUPED: bool> Queue<IS_GROUPED> {
+    pub fn count_entries(&self) -> usize {
+        self.length
+    }
+
+    #[inline]
+    fn get_group(tag: u16) -> u16 {
+        if IS_GROUPED { tag } else { 0 }
+    }
+
+    #[inline]
+    fn get_key(tag: u16, order: u128) -> u128 {
+        (u128::from(Self::get_group(tag)) << 96) | order
+    }
+
+    #[inline]
+    fn find_chunk(&self, key: u128) -> usize {
+        self.chunks.partition_point(|chunk| chunk.first_key <= key).saturating_sub(1)
+    }
+
+    /// `get_order` returns the order of an entry's trade. It is seldom called for the newest trade.
+    pub(super) fn insert(&mut self, entry: Entry, order: u128, get_order: impl Fn(&Entry) -> u128) {
+        if self.chunks.is_empty() {
+            self.chunks = vec![Chunk { first_key: 0, min_class: UNBLOCKED, entries: Vec::new() }];
+        }
+        let key = Self::get_key(entry.tag, order);
+        let mut chunk_index = self.find_chunk(key);
+        if self.chunks[chunk_index].entries.len() == CHUNK_LENGTH {
+            let chunk = &mut self.chunks[chunk_index];
+            let entries = chunk.entries.split_off(CHUNK_LENGTH / 2);
+            chunk.entries.shrink_to_fit();
+            chunk.update_min_class();
+            let first_key = Self::get_key(entries[0].tag, get_order(&entries[0]));
+            let mut upper = Chunk { first_key, min_class: UNBLOCKED, entries };
+            upper.update_min_class();
+            self.chunks.insert(chunk_index + 1, upper);
+            chunk_index += usize::from(first_key <= key);
+        }
+        let (chunk, group) = (&mut self.chunks[chunk_index], Self::get_group(entry.tag));
+        let is_newest = order > self.max_order;
+        let offset = chunk.entries.partition_point(|other| {
+            let other_group = Self::get_group(other.tag);
+            other_group < group || other_group == group && (is_newest || get_order(other) < order)
+        });
+        if chunk.entries.len() == chunk.entries.capacity() {
+            chunk.entries.reserve_exact(chunk.entries.len().clamp(1, GROWTH_LENGTH));
+        }
+        chunk.entries.insert(offset, entry);
+        chunk.min_class = chunk.min_class.min(entry.class);
+        self.max_order = self.max_order.max(order);
+        self.length += 1;
+    }
+
+    fn find_entry(&mut self, index: u32, tag: u16, order: u128) -> (&mut Chunk, usize) {
+        let chunk_index = self.find_chunk(Self::get_key(tag, order));
+        let chunk = &mut self.chunks[chunk_index];
+        let offset = chunk.entries.iter().position(|it| it.index == index && it.tag == tag);
+        (chunk, offset.expect("a waiting trade is in each of its queues"))
+    }
+
+    pub(super) fn set_class(&mut self, entry: Entry, order: u128) {
+        let (chunk, offset) = self.find_entry(entry.index, entry.tag, order);
+        chunk.entries[offset] = entry;
+        chunk.update_min_class();
+    }
+
+    pub(super) fn remove(&mut self, index: u32, tag: u16, order: u128) {
+        let (chunk, offset) = self.find_entry(index, tag, order);
+        let class = chunk.entries.remove(offset).class;
+        if class == chunk.min_class && class != UNBLOCKED {
+            chunk.update_min_class();
+        }
+        if chunk.entries.capacity() > chunk.entries.len() + 2 * GROWTH_LENGTH {
+            chunk.entries.shrink_to_fit();
+        }
+        self.length -= 1;
+        if self.length == 0 {
+            *self = Self::default();
+        } else if self.chunks.len() > 2 + self.length / (CHUNK_LENGTH / 4) {
+            self.merge_chunks();
+        }
+    }
+
+    /// Leaves every two adjacent chunks with more than `CHUNK_LENGTH` entries.
+    fn merge_chunks(&mut self) {
+        self.chunks.dedup_by(|chunk, previous| {
+            let fits = previous.entries.len() + chunk.entries.len() <= CHUNK_LENGTH;
+            if fits {
+                previous.entries.reserve_exact(chunk.entries.len());
+                previous.entries.append(&mut chunk.entries);
+                previous.min_class = previous.min_class.min(chunk.min_class);
+            }
+            fits
+        });
+        self.chunks.shrink_to_fit();
+    }
+
+    /// Returns the cursor before the first entry of `group`, which is 0 unless `IS_GROUPED`.
+    #[inline]
+    pub fn seek_group(&self, group: u16) -> Cursor {
+        let chunk = self.find_chunk(Self::get_key(group, 0));
+        let entries = self.chunks.get(chunk).map_or(&[][..], |chunk| &chunk.entries);
+        let offset = entries.partition_point(|entry| Self::get_group(entry.tag) < group);
+        Cursor { chunk: chunk as u32, offset: offset as u16, group }
+    }
+
+    /// Moves `cursor` past the next entry of its group with at most `max_class`, and returns it.
+    #[inline]
+    pub fn find_next(&self, cursor: &mut Cursor, max_class: u16) -> Option<Entry> {
+        loop {
+            let chunk = self.chunks.get(cursor.chunk as usize)?;
+            if (chunk.first_key >> 96) as u16 > cursor.group {
+                return None;
+            }
+            if chunk.min_class <= max_class {
+                for (offset, entry) in chunk.entries.iter().enumerate().skip(cursor.offset.into()) {
+                    if Self::get_group(entry.tag) > cursor.group {
+                        return None;
+                    }
+                    if entry.class <= max_class {
+                        cursor.offset = offset as u16 + 1;
+                        return Some(*entry);
+                    }
+                }
+            }
+            (cursor.chunk, cursor.offset) = (cursor.chunk + 1, 0);
+        }
+    }
+
+    /// Returns the entries of `group` with at most `max_class`, oldest first.
+    pub fn iter_group(&self, group: u16, max_class: u16) -> impl Iterator<Item = Entry> {
+        let mut cursor = self.seek_group(group);
+        std::iter::from_fn(move || self.find_next(&mut cursor, max_class))
+    }
+
+    /// Returns the least class in `group`, or `None` if it has no entry.
+    pub(super) fn find_min_class(&self, group: u16) -> Option<u16> {
+        let mut cursor = self.seek_group(group);
+        let mut min_class = self.find_next(&mut cursor, UNBLOCKED)?.class;
+        while let Some(entry) =
+            min_class.checked_sub(1).and_then(|it| self.find_next(&mut cursor, it))
+        {
+            min_class = entry.class;
+        }
+        Some(min_class)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn size_classes_do_not_fall() {
+        let sizes = (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits, (1 << bits) + 1]);
+        let mut sizes: Vec<_> = sizes.chain(0..5000).chain([u64::MAX]).collect();
+        sizes.sort();
+        assert!(sizes.iter().map(|size| get_size_class(*size)).is_sorted());
+        assert!(get_size_class(u64::MAX) < UNBLOCKED);
+    }
+
+    #[test]
+    fn equals_an_ordered_map_while_it_grows_and_shrinks() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut queue, mut expected) = (Queue::<true>::default(), BTreeMap::new());
+        let get_order = |entry: &Entry| u128::from(entry.index);
+        for step in 0..40_000 {
+            let (tag, index) = (rng.random_range(0..4), rng.random_range(0..step.min(1000) + 1));
+            let class = if rng.random_bool(0.3) { UNBLOCKED } else { rng.random_range(0..2000) };
+            let (entry, is_growing) = (Entry { index, tag, class }, step % 20_000 < 5000);
+            match (expected.remove(&(tag, index)), is_growing) {
+                (None, true) => queue.insert(entry, index.into(), get_order),
+                (Some(_), true) => queue.set_class(entry, index.into()),
+                (Some(_), false) => queue.remove(index, tag, index.into()),
+                (None, false) => continue,
+            }
+            expected.extend(is_growing.then_some(((tag, index), class)));
+            if step % 16 == 0 {
+                let group = expected.range((tag, 0)..(tag + 1, 0));
+                assert_eq!(queue.find_min_class(tag), group.clone().map(|it| *it.1).min());
+                let indexes = group.filter(|it| *it.1 <= class).map(|((_, index), _)| *index);
+                assert!(queue.iter_group(tag, class).map(|it| it.index).eq(indexes), "step {step}");
+                assert!(queue.chunks.len() <= 3 + expected.len() / 32);
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! One shard's waiting trades, with their queues by instrument.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use kairn_protocol::MemberId;
+
+use super::{
+    queue::{Entry, Queue, UNBLOCKED, get_size_class},
+    store::Store,
+};
+use crate::close::{Blocker, frozen::SlotKey, record::Record};
+
+/// A position's net receipt from each counterparty, in ascending order of counterparty.
+pub(in crate::close) type Legs = Vec<(MemberId, i128)>;
+
+/// The summary of one member's waiting sales of one instrument.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::close) struct Seller {
+    pub member: MemberId,
+    /// The least class of the sales that wait for securities.
+    pub min_class: u16,
+    /// The sum of all the quantities, in 96 bits.
+    quantity_high: u32,
+    quantity_low: u64,
+}
+
+impl Seller {
+    #[inline]
+    pub fn get_quantity(&self) -> i128 {
+        (i128::from(self.quantity_high) << 64) | i128::from(self.quantity_low)
+    }
+
+    fn add_quantity(&mut self, change: i128) {
+        let quantity = self.get_quantity() + change;
+        (self.quantity_high, self.quantity_low) = ((quantity >> 64) as u32, quantity as u64);
+    }
+}
+
+/// The waiting trades of one instrument. A payment, which has no quantity, is in no book.
+#[derive(Debug, Default)]
+pub(in crate::close) struct Book {
+    /// The members with a waiting sale, in ascending order.
+    pub sellers: Vec<Seller>,
+    pub sales: Queue<true>,
+    pub purchases: Queue<true>,
+}
+
+impl Book {
+    #[inline]
+    fn find_seller_index(&self, member: MemberId) -> Result<usize, usize> {
+        self.sellers.binary_search_by_key(&member, |seller| seller.member)
+    }
+}
+
+/// Why the next close reads the cover of a position that has waiting sales.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(in crate::close) enum Note {
+    /// The last close debited it, so a new cap may give it more cover than the slack that remained.
+    Debited,
+    /// The caller reported a change, or the last close did not finish with it.
+    Changed,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::close) struct BacklogShard {
+    pub store: Store,
+    books: Vec<Book>,
+    pub notes: BTreeMap<SlotKey, Note>,
+    /// A cache: the legs of the positions with many waiting trades that exclusion has read.
+    pub legs: HashMap<SlotKey, Legs>,
+}
+
+fn get_sale_entry(index: u32, record: &Record, blocker: Blocker) -> Entry {
+    let is_blocked = blocker == Blocker::Securities;
+    let class = if is_blocked { get_size_class(record.quantity) } else { UNBLOCKED };
+    Entry { index, tag: record.seller().0, class }
+}
+
+impl BacklogShard {
+    pub(super) fn from_store(store: Store) -> Self {
+        let mut indexes: Vec<_> = store.iter_indexes().collect();
+        indexes.sort_by_cached_key(|index| {
+            let record = store.get_record(*index);
+            ((record.book() as u128) << 96) | record.order()
+        });
+        let mut shard = Self { store, ..Self::default() };
+        indexes.into_iter().for_each(|index| shard.enqueue_trade(index));
+        shard
+    }
+
+    #[inline]
+    pub fn get_book(&self, book: u16) -> Option<&Book> {
+        self.books.get(usize::from(book))
+    }
+
+    #[inline]
+    pub fn find_seller(&self, key: SlotKey) -> Option<&Seller> {
+        let book = self.get_book(key.book)?;
+        Some(&book.sellers[book.find_seller_index(key.member).ok()?])
+    }
+
+    /// Returns every position with a waiting sale, in ascending order.
+    pub fn iter_sellers(&self) -> impl Iterator<Item = (SlotKey, &Seller)> {
+        self.books.iter().enumerate().flat_map(|(index, book)| {
+            book.sellers.iter().map(move |seller| (SlotKey::new(index, seller.member), seller))
+        })
+    }
+
+    /// Adds the stored trade at `index` to its book.
+    pub(super) fn enqueue_trade(&mut self, index: u32) {
+        let record = *self.store.get_record(index);
+        if record.quantity == 0 {
+            return;
+        }
+        if self.books.len() <= record.book() {
+            self.books.resize_with(record.book() + 1, Book::default);
+        }
+        let blocker = self.store.get_blocker(index).expect("the trade is stored");
+        let (book, sale) =
+            (&mut self.books[record.book()], get_sale_entry(index, &record, blocker));
+        let get_order = |entry: &Entry| self.store.get_record(entry.index).order();
+        book.sales.insert(sale, record.order(), get_order);
+        let purchase = Entry { index, tag: record.buyer().0, class: UNBLOCKED };
+        book.purchases.insert(purchase, record.order(), get_order);
+        let member = record.seller();
+        let seller_index = book.find_seller_index(member).unwrap_or_else(|seller_index| {
+            if book.sellers.len() == book.sellers.capacity() {
+                book.sellers.reserve_exact(1 + book.sellers.len() / 4);
+            }
+            let seller = Seller { member, min_class: UNBLOCKED, quantity_high: 0, quantity_low: 0 };
+            book.sellers.insert(seller_index, seller);
+            seller_index
+        });
+        let seller = &mut book.sellers[seller_index];
+        seller.add_quantity(record.quantity.into());
+        seller.min_class = seller.min_class.min(sale.class);
+        self.update_legs(&record, record.quantity.into());
+    }
+
+    /// Gives the trade at `index` another blocker, or removes it. The caller must then call
+    /// [`Self::update_seller`] for its seller's position.
+    pub(super) fn change_trade(&mut self, index: u32, blocker: Option<Blocker>) {
+        let record = *self.store.get_record(index);
+        if let Some(blocker) = blocker {
+            self.store.blockers[index as usize] = Some(blocker);
+            let sale = get_sale_entry(index, &record, blocker);
+            return self.books[record.book()].sales.set_class(sale, record.order());
+        }
+        self.store.remove(index);
+        if record.quantity > 0 {
+            let book = &mut self.books[record.book()];
+            book.sales.remove(index, record.seller().0, record.order());
+            book.purchases.remove(index, record.buyer().0, record.order());
+            let seller_index = book.find_seller_index(record.seller()).expect("it had a sale");
+            book.sellers[seller_index].add_quantity(-i128::from(record.quantity));
+            self.update_legs(&record, -i128::from(record.quantity));
+        }
+    }
+
+    pub(super) fn update_seller(&mut self, key: SlotKey) {
+        let Some(book) = self.books.get_mut(usize::from(key.book)) else { return };
+        let Ok(seller_index) = book.find_seller_index(key.member) else { return };
+        if book.sellers[seller_index].get_quantity() == 0 {
+            book.sellers.remove(seller_index);
+            book.sellers.shrink_to(2 * book.sellers.len());
+            self.legs.remove(&key);
+            self.notes.remove(&key);
+        } else {
+            let min_class = book.sales.find_min_class(key.member.0);
+            book.sellers[seller_index].min_class = min_class.expect("the seller has a sale");
+        }
+    }
+
+    fn update_legs(&mut self, record: &Record, quantity: i128) {
+        let (buyer, seller) = (record.buyer(), record.seller());
+        for (member, counterparty, receipt) in
+            [(buyer, seller, quantity), (seller, buyer, -quantity)]
+        {
+            if let Some(legs) = self.legs.get_mut(&SlotKey::new(record.book(), member)) {
+                match legs.binary_search_by_key(&counterparty, |leg| leg.0) {
+                    Ok(index) => legs[index].1 += receipt,
+                    Err(index) => legs.insert(index, (counterparty, receipt)),
+                }
+            }
+        }
+    }
+
+    /// Returns the counterparty and the receipt of each waiting trade of a position.
+    pub fn iter_receipts(&self, key: SlotKey) -> impl Iterator<Item = (MemberId, i128)> {
+        self.get_book(key.book).into_iter().flat_map(move |book| {
+            let [sales, purchases] = [&book.sales, &book.purchases].map(|queue| {
+                queue.iter_group(key.member.0, UNBLOCKED).map(|it| self.store.get_record(it.index))
+            });
+            let sales = sales.map(|record| (record.buyer(), -i128::from(record.quantity)));
+            sales.chain(purchases.map(|record| (record.seller(), i128::from(record.quantity))))
+        })
+    }
+
+    /// Notes a position, unless it has no waiting sale. Returns whether it has one.
+    pub(super) fn note_position(&mut self, key: SlotKey, note: Note) -> bool {
+        let has_sales = self.find_seller(key).is_some();
+        if has_sales {
+            self.notes.entry(key).and_modify(|old| *old = note.max(*old)).or_insert(note);
+        }
+        has_sales
+    }
+}

@@ -1,0 +1,138 @@
+//! The close of rules 6: decides which trades of a batch and of the backlog settle.
+//!
+//! A [`Collector`] takes the eligible trades and freezes them. [`close_batch`] reads the
+//! [`FrozenBatch`] and the [`Backlog`], and [`Backlog::apply`] records its result. A replica that is
+//! behind can call [`adopt_decision`] instead of searching. `journal/close.md` has the design.
+//!
+//! Every close keeps these rules:
+//!
+//! 1. A trade between two members that are not excluded settles.
+//! 2. No trade rolls that the remaining cover could pay for: the slack of its [`Blocker`] is less than
+//!    its debit.
+//! 3. No trade settles that debits a member that stays out. That member's position is its blocker.
+//! 4. A delivery whose buyer can pay does not roll if it could settle in place of a newer delivery of
+//!    the same position, of which neither party needs what it receives.
+//! 5. A trade is *overdue* after [`OVERDUE_BATCHES`], and *payable* if the cover alone suffices for each
+//!    of its debits. An overdue payable trade settles if, in both positions, the cover suffices for
+//!    it, all older such trades, and the net debit of the trades of rule 1.
+//!
+//! Rules 2 and 4 hold unless the result has [`Work::is_unfinished`]. Rule 4 never displaces a trade
+//! of rule 1, or an overdue payable one.
+//!
+//! Terms: a *shard* is a fixed subset of the instruments, and a *book* is an instrument's index in
+//! its shard. A *slot* is the index of a position that a close touches. An *item* is a new trade, or
+//! a waiting one that the close has *loaded*.
+
+mod backlog;
+mod by_member;
+mod calls;
+mod collector;
+mod decision;
+mod edges;
+mod exclusion;
+mod frozen;
+mod reasons;
+mod record;
+mod result;
+mod selection;
+mod transfers;
+
+pub use backlog::{
+    Backlog, BacklogHeader, BacklogPage, BacklogSnapshot, BacklogSummary, InvalidSnapshot, PageId,
+};
+pub use by_member::ByMember;
+pub use calls::{CashCall, compute_cash_calls};
+pub use collector::Collector;
+pub use decision::{Decision, InvalidDecision, Work, adopt_decision};
+use exclusion::ExclusionInput;
+pub use exclusion::MAX_EXCLUSION_ROUNDS;
+pub use frozen::FrozenBatch;
+use kairn_protocol::AssetId;
+pub use reasons::{Explanation, MemberFunding, Shortfall, explain_rolls};
+pub use record::{Blocker, EligibleTrade, SHARD_COUNT, get_shard};
+pub use result::{Close, ClosedShard, TradeChange};
+use selection::{Context, ShardState, select_trades};
+pub use transfers::{Net, Transfers};
+
+use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};
+
+/// A trade is overdue in a batch whose id exceeds its age by at least this.
+pub const OVERDUE_BATCHES: u32 = 6;
+
+/// What the caller knows when funding closes.
+#[derive(Clone, Copy)]
+pub struct Funding<'a> {
+    /// The covers of one asset sum to at most `MAX_AMOUNT`, as its balances do. Each change since the
+    /// last close must have been reported with [`Backlog::note_cover_change`].
+    pub cover: &'a dyn Cover,
+    /// By member: whether it has a batch authorisation or a standing cap. If not, and it is excluded,
+    /// it stays out.
+    pub is_authorised: &'a [bool],
+    /// If not, every excluded member stays out.
+    pub is_readmission_enabled: bool,
+}
+
+/// A step of [`close_batch`], in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    Cover,
+    Exclusion,
+    /// Loads waiting trades, and resolves each shard as if cash were unlimited.
+    Securities,
+    /// Drops purchases of the members that are short of cash, and adds what then fits.
+    Cash,
+    Gridlock,
+    Transfers,
+}
+
+/// Decides which trades of `batch` and `backlog` settle. The result is a function of those two and
+/// `funding`. It calls `on_step` as each step ends, so that a caller with a clock can time them.
+///
+/// `prepared` is an earlier result for the same batch, with any funding and withdrawals. Shards whose
+/// nets are unchanged keep its transfers.
+///
+/// # Panics
+///
+/// If `funding.is_authorised` does not have one value per member of `batch`, or an earlier batch had
+/// more members.
+pub fn close_batch(
+    batch: &FrozenBatch,
+    backlog: &Backlog,
+    funding: &Funding,
+    prepared: Option<&Close>,
+    parallelism: Parallelism,
+    on_step: &mut dyn FnMut(Step),
+) -> Close {
+    let (member_count, cover) = (batch.member_count(), funding.cover);
+    assert_eq!(funding.is_authorised.len(), member_count, "expected one value per member");
+    assert!(backlog.members.len() <= member_count, "the backlog has over {member_count} members");
+    let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
+
+    let shards = parallelism.map(0..SHARD_COUNT, |it| ShardState::new(it, batch, backlog, cover));
+    let (mut shards, slots_at_risk): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
+    let members = frozen::iter_members(member_count);
+    let cash_covers: Vec<_> =
+        members.map(|it| get_capped_cover(cover, it, AssetId::CASH)).collect();
+    on_step(Step::Cover);
+
+    let slots_at_risk = Grouped::new(member_count, slots_at_risk.iter().flatten().copied());
+    let input = ExclusionInput { batch, backlog, cover, shards: &shards, slots_at_risk };
+    let exclusion = input.exclude_members(&cash_covers, parallelism);
+    on_step(Step::Exclusion);
+
+    let context = Context::new(batch, backlog, funding, cash_covers, &exclusion);
+    let (work, sweep_cursor) = select_trades(&context, &mut shards, parallelism, on_step);
+    let decision = Decision {
+        batch_id: batch.batch_id(),
+        staying_out: context.list_members_staying_out(),
+        exclusions: exclusion.exclusions,
+        work: Work { edge_visits: exclusion.edge_visits, leg_visits: exclusion.leg_visits, ..work },
+        sweep_cursor,
+        shards: parallelism.map(&shards, ShardState::build_decision),
+    };
+    let close =
+        result::build_close((batch, backlog, funding), shards, decision, prepared, parallelism);
+    let close = close.unwrap_or_else(|error| panic!("the selection is infeasible: {error}"));
+    on_step(Step::Transfers);
+    Close { caches: exclusion.caches, ..close }
+}

@@ -1,0 +1,197 @@
+//! The result of a close, built once from the decision.
+
+use std::sync::Arc;
+
+use kairn_protocol::{AssetId, BatchCounts, MemberId, TradeNumber};
+
+use super::{
+    Backlog, BacklogSummary, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch, Funding,
+    InvalidDecision, Net, Transfers,
+    decision::ShardDecision,
+    exclusion::CacheUpdates,
+    frozen::{Item, iter_members},
+    selection::ShardState,
+};
+use crate::{Parallelism, cover::get_capped_cover};
+
+/// A new trade that rolled, a waiting trade that settled, or a waiting trade with another blocker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TradeChange {
+    pub number: TradeNumber,
+    /// `None` if the trade settled.
+    pub blocker: Option<Blocker>,
+    /// `None` if the trade is new.
+    pub old_blocker: Option<Blocker>,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+}
+
+/// One shard's part of every member's statement.
+#[derive(Debug)]
+pub struct ClosedShard {
+    pub transfers: Arc<Transfers>,
+    /// Whether `transfers` are those of the prepared close, so that their encodings and digests are too.
+    pub is_reused: bool,
+    /// Each change is listed for both parties, in ascending order of number.
+    pub trade_changes: ByMember<TradeChange>,
+}
+
+/// The outcome of a batch. Every debit in it is covered, and each asset's transfers sum to zero.
+/// A new trade settles unless it was withdrawn or a [`TradeChange`] names it.
+#[derive(Debug)]
+pub struct Close {
+    pub decision: Decision,
+    pub cash_transfers: Transfers,
+    pub shards: Vec<ClosedShard>,
+    /// By member: its waiting trades after this batch.
+    pub summaries: Vec<BacklogSummary>,
+    /// It counts new and waiting trades, and no withdrawn ones. `edge_count` is that of the new
+    /// trades. `leg_count` and `cancelled_count` are 0.
+    pub counts: BatchCounts,
+    pub(super) caches: CacheUpdates,
+}
+
+impl Close {
+    /// Returns the new and then the waiting trades of `shard` that settle. Call it before
+    /// [`Backlog::apply`], with the batch and the backlog of this close.
+    pub fn iter_settled<'a>(
+        &'a self,
+        shard: usize,
+        batch: &'a FrozenBatch,
+        backlog: &'a Backlog,
+    ) -> impl Iterator<Item = EligibleTrade> {
+        let (frozen, decision) = (&batch.shards[shard], &self.decision.shards[shard]);
+        let mut rolled = decision.rolled.iter().peekable();
+        let new = (0..frozen.items.len()).filter(move |index| {
+            rolled.next_if(|it| it.0 as usize == *index).is_none()
+                && !frozen.withdrawn.contains(*index)
+        });
+        let store = &backlog.shards[shard].store;
+        let waiting =
+            decision.waiting.iter().filter(|it| it.1.is_none()).map(move |(number, _)| {
+                let index = store.find_index(*number).expect("the close is of this backlog");
+                store.get_record(index).to_trade(shard)
+            });
+        new.map(move |index| frozen.get_trade(shard, index)).chain(waiting)
+    }
+}
+
+/// What a shard's decision changes from the outcome in which exactly the new trades settle.
+#[derive(Default)]
+struct ShardTotals {
+    /// By member. Both are empty if the shard has no change.
+    cash: Vec<i128>,
+    summaries: Vec<BacklogSummary>,
+    settled_count: i64,
+    settled_value: i128,
+}
+
+fn list_trade_changes(
+    shard: &ShardState,
+    decision: &ShardDecision,
+    member_count: usize,
+) -> (ByMember<TradeChange>, ShardTotals) {
+    let rolled = decision.rolled.iter().map(|&(index, blocker)| (index, None, Some(blocker)));
+    let waiting = shard.iter_waiting_changes().map(|(index, old, new)| (index, Some(old), new));
+    let (mut totals, mut changes) = (ShardTotals::default(), Vec::new());
+    for (index, old, new) in rolled.chain(waiting) {
+        totals.cash.resize(member_count, 0);
+        totals.summaries.resize(member_count, BacklogSummary::default());
+        let item = shard.get_item(index);
+        let sign = i64::from(old.is_some()) - i64::from(new.is_some());
+        let amount = i128::from(sign) * i128::from(item.amount);
+        totals.settled_count += sign;
+        totals.settled_value += amount;
+        for (party, receipt) in [(item.buyer, -amount), (item.seller, amount)] {
+            totals.cash[party.to_index()] += receipt;
+            totals.summaries[party.to_index()].update(item.number, old, new);
+        }
+        let Item { number, buyer, seller, .. } = *item;
+        changes.push(TradeChange { number, blocker: new, old_blocker: old, buyer, seller });
+    }
+    changes.sort_unstable_by_key(|change| change.number);
+    let sides =
+        changes.iter().flat_map(|change| [(change.buyer, *change), (change.seller, *change)]);
+    (ByMember::new(member_count, sides), totals)
+}
+
+/// Returns the net of a position whose debit is covered.
+#[inline]
+pub(super) fn check_net(
+    member: MemberId,
+    asset: AssetId,
+    cover: u64,
+    net: i128,
+) -> Result<Net, InvalidDecision> {
+    if net < -i128::from(cover) {
+        return Err(InvalidDecision::Uncovered { member, asset });
+    }
+    let amount = net.try_into().expect("the covers of an asset sum to at most MAX_AMOUNT");
+    Ok(Net { amount, asset, member })
+}
+
+/// `shards` have the selection that `decision` describes.
+pub(super) fn build_close(
+    (batch, backlog, funding): (&FrozenBatch, &Backlog, &Funding),
+    shards: Vec<ShardState>,
+    decision: Decision,
+    prepared: Option<&Close>,
+    parallelism: Parallelism,
+) -> Result<Close, InvalidDecision> {
+    let member_count = batch.member_count();
+    let results = parallelism.map(shards.into_iter().zip(&decision.shards), |(shard, decision)| {
+        let nets = shard.list_nets()?;
+        let prepared = prepared.map(|close| &close.shards[shard.index].transfers);
+        let reused = prepared.filter(|transfers| transfers.nets() == nets).cloned();
+        let is_reused = reused.is_some();
+        let transfers = reused.unwrap_or_else(|| Arc::new(Transfers::new(nets, member_count)));
+        let (trade_changes, totals) = list_trade_changes(&shard, decision, member_count);
+        Ok((ClosedShard { transfers, is_reused, trade_changes }, totals))
+    });
+    let (shards, totals): (Vec<_>, Vec<_>) = results.into_iter().collect::<Result<_, _>>()?;
+
+    let (mut cash_nets, mut summaries) = (Vec::new(), Vec::new());
+    let changed: Vec<_> = totals.iter().filter(|totals| !totals.cash.is_empty()).collect();
+    for member in iter_members(member_count) {
+        let (new, mut summary) = (batch.edges.get_totals(member), backlog.get_summary(member));
+        let change: i128 = changed.iter().map(|totals| totals.cash[member.to_index()]).sum();
+        let cover = get_capped_cover(funding.cover, member, AssetId::CASH);
+        let net = check_net(member, AssetId::CASH, cover, new.sales - new.purchases + change)?;
+        cash_nets.extend((net.amount != 0).then_some(net));
+        changed.iter().for_each(|totals| summary.add(totals.summaries[member.to_index()]));
+        summaries.push(summary);
+    }
+    let cash_transfers = Transfers::new(cash_nets, member_count);
+
+    let transfers = shards.iter().map(|shard| &*shard.transfers).chain([&cash_transfers]);
+    let (new_count, retried_count) = (batch.count_trades() as u64, backlog.count_trades() as u64);
+    let settled_count = new_count.strict_add_signed(totals.iter().map(|it| it.settled_count).sum());
+    let (new_value, rolled_count) =
+        (batch.edges.sum_amounts(), new_count + retried_count - settled_count);
+    let counts = BatchCounts {
+        trade_count: new_count + retried_count,
+        retried_count,
+        edge_count: batch.edges.edge_count(),
+        settled_count,
+        rolled_count,
+        transfer_count: transfers.clone().map(|transfers| transfers.count).sum(),
+        transfer_lower_bound: transfers.map(|transfers| transfers.lower_bound).sum(),
+        excluded_count: decision.exclusions.len() as u64,
+        exclusion_rounds: decision.exclusions.last().map_or(0, |last| last.round.into()),
+        exclusion_edge_visits: decision.work.edge_visits,
+        exclusion_leg_visits: decision.work.leg_visits,
+        readmission_trade_visits: decision.work.trade_visits,
+        backlog_count: rolled_count,
+        value: new_value + backlog.edges.sum_amounts(),
+        settled_value: new_value.strict_add_signed(totals.iter().map(|it| it.settled_value).sum()),
+        ..BatchCounts::default()
+    };
+    Ok(Close {
+        decision,
+        cash_transfers,
+        shards,
+        summaries,
+        counts,
+        caches: CacheUpdates::default(),
+    })
+}

@@ -1,0 +1,213 @@
+//! Selects every blocked trade that fits, and puts older deliveries in place of newer ones.
+//!
+//! Only the slots whose slack rose are read. A trade that then lacks its other asset gets that
+//! position as its blocker. So when no slot is dirty, every blocker's slack is below its trade's debit.
+
+use super::{
+    shard_state::State,
+    slots::{ItemId, SlotId},
+    solver::{Solver, convert_to_limit, get_blocker, get_credit_slots},
+};
+use crate::close::{Blocker, backlog::get_size_class, frozen::Item};
+
+/// Completion may read this many trades per item, plus `BASE_VISIT_LIMIT` per shard. Only trades that
+/// change blockers many times in one close come near that.
+const VISIT_LIMIT_PER_ITEM: u64 = 16;
+const BASE_VISIT_LIMIT: u64 = 1 << 16;
+/// Comparing this many debits of a list with the slack counts as one visit.
+const DEBITS_PER_VISIT: usize = 16;
+
+impl Solver<'_, '_> {
+    /// No slot may be short.
+    pub fn complete_selection(&mut self) {
+        let base_limit = self.visits + BASE_VISIT_LIMIT * self.shards.len() as u64;
+        // Each loaded trade raises the limit, so a deposit that pays for many is not cut short.
+        let mut visit_limit = 0;
+        let mut has_budget = |solver: &Self| {
+            if solver.visits >= visit_limit {
+                visit_limit = base_limit + VISIT_LIMIT_PER_ITEM * solver.count_items();
+            }
+            solver.visits < visit_limit
+        };
+        let mut has_swapped = true;
+        while std::mem::take(&mut has_swapped) {
+            while has_budget(self)
+                && let Some(slot) = self.dirty_slots.pop_front()
+            {
+                self.get_slot_mut(slot).is_dirty = false;
+                self.complete_slot(slot);
+            }
+            // A slot stays contested while it has an older delivery that only other slots hold back.
+            for slot in std::mem::take(&mut self.contested_slots) {
+                self.get_slot_mut(slot).is_contested = false;
+                if !has_budget(self)
+                    || self.order_deliveries(slot, &mut has_budget, &mut has_swapped)
+                {
+                    self.mark_contested(slot);
+                }
+            }
+            self.is_unfinished = !has_budget(self);
+            has_swapped = (has_swapped || !self.dirty_slots.is_empty()) && !self.is_unfinished;
+        }
+    }
+
+    fn complete_slot(&mut self, slot: SlotId) {
+        let (limit, blocked) =
+            (convert_to_limit(self.get_slack(slot)), State::Blocked(get_blocker(slot)));
+        let mut fitting = Vec::new();
+        self.visits += 1 + (self.get_lists(slot).blocked.len() / DEBITS_PER_VISIT) as u64;
+        if self.get_lists(slot).blocked.iter().any(|(_, debit)| *debit <= limit) {
+            let mut list = std::mem::take(&mut self.get_lists_mut(slot).blocked);
+            list.retain(|&mut (id, debit)| {
+                if debit <= limit && self.get_state(id) == blocked {
+                    fitting.push((self.context.get_priority(self.get_item(id)), id));
+                }
+                debit > limit
+            });
+            self.get_lists_mut(slot).blocked = list;
+            fitting.sort_unstable();
+            fitting.dedup();
+            self.visits += fitting.len() as u64;
+        }
+        // The trades of the queue are older than the new items, and mostly newer than the loaded ones.
+        let aged_count =
+            fitting.partition_point(|it| self.get_item(it.1).age < self.context.batch_age);
+        fitting[..aged_count].iter().for_each(|it| self.try_item(slot, it.1));
+        if let Some(mut cursor) = self.start_scan(slot, convert_to_limit(self.get_slack(slot))) {
+            while let Some(trade) =
+                self.find_queued(slot, &mut cursor, convert_to_limit(self.get_slack(slot)))
+            {
+                let Some((id, item)) = self.load_trade(trade) else { continue };
+                match self.find_blocker(slot, id, &item) {
+                    Some(blocker) => self.list_blocked(id, &item, blocker),
+                    None => self.select(id, State::Selected),
+                }
+            }
+        }
+        fitting[aged_count..].iter().for_each(|it| self.try_item(slot, it.1));
+    }
+
+    /// Returns a position that cannot pay for `item`: `slot`, if both cannot.
+    #[inline]
+    fn find_blocker(&self, slot: SlotId, id: ItemId, item: &Item) -> Option<Blocker> {
+        let other = if slot.is_cash() { Blocker::Securities } else { Blocker::Cash };
+        [get_blocker(slot), other].into_iter().find(|it| !self.is_debit_covered(id, item, *it))
+    }
+
+    fn try_item(&mut self, slot: SlotId, id: ItemId) {
+        let item = *self.get_item(id);
+        match self.find_blocker(slot, id, &item) {
+            Some(blocker) => self.set_blocker(id, &item, blocker),
+            None => self.select(id, State::Selected),
+        }
+    }
+
+    /// Returns whether both parties of a selected item can do without what it credits.
+    #[inline]
+    pub fn is_removable(&self, id: ItemId, item: &Item) -> bool {
+        let [seller_cash, buyer_securities] =
+            get_credit_slots(id, item).map(|it| self.get_slack(it));
+        seller_cash >= item.amount.into() && buyer_securities >= item.quantity.into()
+    }
+
+    /// Selects blocked deliveries of `slot` in place of newer ones, oldest first. Returns false if no
+    /// blocked delivery would fit even without all the newer ones.
+    fn order_deliveries(
+        &mut self,
+        slot: SlotId,
+        has_budget: &mut impl FnMut(&Self) -> bool,
+        has_swapped: &mut bool,
+    ) -> bool {
+        let blocked = State::Blocked(Blocker::Securities);
+        let mut older: Vec<_> = self.get_lists(slot).blocked.iter().map(|it| it.0).collect();
+        older.retain(|id| {
+            self.get_state(*id) == blocked && self.get_item(*id).age < self.context.batch_age
+        });
+        self.visits += 1 + (self.get_lists(slot).blocked.len() / DEBITS_PER_VISIT) as u64;
+        if older.is_empty() && self.get_slot(slot).min_class > get_size_class(u64::MAX) {
+            return false;
+        }
+        let selected =
+            self.iter_debit_items(slot).filter(|id| self.get_state(*id) == State::Selected);
+        let mut selected: Vec<_> = selected.map(|id| (id, *self.get_item(id))).collect();
+        self.visits += self.count_debits(slot) as u64;
+        if selected.is_empty() {
+            return false;
+        }
+        selected.sort_unstable_by_key(|(_, item)| std::cmp::Reverse(item.order()));
+        // By count of the newest selected deliveries: the slack without them.
+        let mut slacks = vec![self.get_slack(slot)];
+        selected
+            .iter()
+            .for_each(|(_, it)| slacks.push(slacks[slacks.len() - 1] + i128::from(it.quantity)));
+        let count_newer = |age: u32| selected.partition_point(|(_, item)| item.age > age);
+
+        let mut limit = convert_to_limit(slacks[selected.len()]);
+        let mut queued = None;
+        let mut cursor = self.start_scan(slot, limit);
+        older.sort_by_cached_key(|id| std::cmp::Reverse(self.get_item(*id).order()));
+        older.dedup();
+        let mut is_contested = false;
+        while has_budget(self) {
+            if queued.is_none() {
+                queued = cursor.as_mut().and_then(|cursor| self.find_queued(slot, cursor, limit));
+                cursor = cursor.filter(|_| queued.is_some());
+            }
+            let store = &self.get_shard(slot.shard).waiting.store;
+            let record = queued.map(|trade| *store.get_record(trade.store_index));
+            let id = match older
+                .pop_if(|id| record.is_none_or(|it| self.get_item(*id).order() < it.order()))
+            {
+                Some(id) => id,
+                None => {
+                    let (Some(trade), Some(record)) = (queued.take(), record) else {
+                        return is_contested;
+                    };
+                    limit = convert_to_limit(slacks[count_newer(record.age())]);
+                    let id = (record.quantity <= limit).then(|| self.load_blocked(trade));
+                    let Some(id) = id.flatten() else { continue };
+                    id
+                }
+            };
+            let item = *self.get_item(id);
+            let newer_count = count_newer(item.age);
+            self.visits += 1;
+            if newer_count > 0 && slacks[newer_count] >= item.quantity.into() {
+                is_contested = true;
+                if self.is_debit_covered(id, &item, Blocker::Cash)
+                    && self.swap_delivery(slot, id, &selected[..newer_count])
+                {
+                    *has_swapped = true;
+                    return true;
+                }
+            }
+        }
+        true
+    }
+
+    /// Selects `id` in place of one or more of `newer`, newest first, or changes nothing.
+    fn swap_delivery(&mut self, slot: SlotId, id: ItemId, newer: &[(ItemId, Item)]) -> bool {
+        let blocked = State::Blocked(Blocker::Securities);
+        self.visits += newer.len() as u64;
+        self.move_item(id, State::Selected, 1);
+        let deficit = -self.get_slack(slot);
+        let single = newer
+            .iter()
+            .find(|(id, item)| deficit <= item.quantity.into() && self.is_removable(*id, item));
+        let mut displaced = Vec::new();
+        for (id, item) in single.map_or(newer, std::slice::from_ref) {
+            if self.get_slack(slot) < 0 && item.quantity > 0 && self.is_removable(*id, item) {
+                self.move_item(*id, blocked, -1);
+                displaced.push(*id);
+            }
+        }
+        let is_covered = self.get_slack(slot) >= 0;
+        displaced.iter().for_each(|id| _ = self.move_item(*id, State::Selected, 1));
+        self.move_item(id, blocked, -1);
+        if is_covered {
+            self.select(id, State::Selected);
+            displaced.iter().for_each(|id| self.drop_item(*id, blocked));
+        }
+        is_covered
+    }
+}

@@ -1,0 +1,199 @@
+//! Drops debits of short slots until none is short. Only the items of short slots are read.
+//!
+//! A slot first drops the debits that exceed its cover plus all its receipts. Securities then drop
+//! the newest deliveries first. Within an age, and for cash at any age, the debit with the lowest cost
+//! per unit of the deficit goes first. The cost counts the deficits that a drop gives the other
+//! party, which is what stops a cascade. For cash it is multiplied by a weight that grows with age.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use hashbrown::HashMap;
+
+use super::{
+    shard_state::State,
+    slots::{ItemId, SlotId},
+    solver::{Solver, get_blocker, get_credit_slots, get_debit},
+};
+use crate::close::{Blocker, frozen::Item};
+
+/// Ranking may read this many items per item, plus `BASE_VISIT_LIMIT` per shard. After that, slots drop
+/// their newest debits, which reads each item a bounded number of times more.
+const VISIT_LIMIT_PER_ITEM: u64 = 6;
+const BASE_VISIT_LIMIT: u64 = 1 << 13;
+/// A slot stops reading its debits once it has this many new ones whose removal makes nobody short,
+/// and they cover its deficit `SAMPLE_DEFICIT_MULTIPLE` times.
+const MIN_SAMPLE_COUNT: usize = 64;
+const SAMPLE_DEFICIT_MULTIPLE: i128 = 4;
+/// A missing receipt of securities costs several times its value: the buyer drops a whole sale.
+const SECURITIES_DAMAGE_WEIGHT: u128 = 4;
+/// Every drop also costs the mean amount divided by this, which favours few, large drops.
+const COUNT_COST_DIVISOR: u64 = 16;
+/// The fractional bits of a score.
+const SCORE_SHIFT: u32 = 16;
+
+/// The lowest is dropped first. From the highest bits: the wait, the score and the candidate's index.
+type Rank = u128;
+
+#[derive(Default)]
+struct Buffers {
+    candidates: Vec<ItemId>,
+    ranks: Vec<Reverse<Rank>>,
+    dropped: Vec<ItemId>,
+}
+
+impl Solver<'_, '_> {
+    /// Ends the shortfall of each slot of `short_slots`, and of each that this makes short.
+    pub fn remove_shortfalls(&mut self) {
+        let base_limit = BASE_VISIT_LIMIT * self.shards.len() as u64;
+        let visit_limit = self.visits + base_limit + VISIT_LIMIT_PER_ITEM * self.count_items();
+        let (mut buffers, mut unranked) = (Buffers::default(), HashMap::new());
+        // Securities go first: a slot has few sales to choose from, and dropping one also frees cash.
+        while let Some(slot) = self.short_slots.iter_mut().rev().find_map(|it| it.pop_front()) {
+            if self.get_slack(slot) >= 0 {
+                continue;
+            }
+            if slot.is_cash() {
+                self.list_frozen_purchases(slot);
+            }
+            if self.visits < visit_limit {
+                self.drop_ranked_debits(slot, visit_limit, &mut buffers);
+                continue;
+            }
+            let debits: &mut Vec<_> = unranked.entry(slot).or_insert_with(|| {
+                let mut debits: Vec<_> = self.iter_debit_items(slot).collect();
+                debits.sort_by_cached_key(|id| self.get_item(*id).order());
+                debits
+            });
+            while self.get_slack(slot) < 0 {
+                let id = debits.pop().expect("a short slot has a debit that is not locked");
+                self.visits += 1;
+                if self.get_state(id) == State::Selected && get_debit(slot, self.get_item(id)) > 0 {
+                    self.drop_item(id, State::Blocked(get_blocker(slot)));
+                }
+            }
+        }
+    }
+
+    fn drop_ranked_debits(&mut self, slot: SlotId, visit_limit: u64, buffers: &mut Buffers) {
+        let Buffers { candidates, ranks, dropped } = buffers;
+        let blocked = State::Blocked(get_blocker(slot));
+        let (debit_sum, max_debit) = self.sample_debits(slot, candidates);
+        // A partial sample understates `capacity`, but leaves it above every sampled debit.
+        let capacity = self.get_slack(slot) + debit_sum;
+        if max_debit > capacity {
+            candidates.retain(|&id| {
+                let is_fundable = i128::from(get_debit(slot, self.get_item(id))) <= capacity;
+                if !is_fundable {
+                    self.drop_item(id, blocked);
+                }
+                is_fundable
+            });
+        }
+        if self.get_slack(slot) >= 0 {
+            return;
+        }
+        ranks.clear();
+        ranks
+            .extend((0..candidates.len()).map(|it| Reverse(self.rank_debit(slot, candidates, it))));
+        let mut heap = BinaryHeap::from(std::mem::take(ranks));
+        dropped.clear();
+        while self.get_slack(slot) < 0 {
+            // A drop can only raise the other debits' ranks, so a stored rank is a lower bound.
+            let Reverse(stored_rank) =
+                heap.pop().expect("a short slot has a debit that is not locked");
+            let index = !(stored_rank as u32) as usize;
+            let rank = self.rank_debit(slot, candidates, index);
+            self.visits += 1;
+            if self.visits < visit_limit && heap.peek().is_some_and(|next| next.0 < rank) {
+                heap.push(Reverse(rank));
+            } else {
+                self.drop_item(candidates[index], blocked);
+                dropped.push(candidates[index]);
+            }
+        }
+        *ranks = heap.into_vec();
+        // A later, larger drop may have made an earlier one unnecessary.
+        for &id in dropped.iter().rev().skip(1) {
+            let item = self.get_item(id);
+            if [Blocker::Cash, Blocker::Securities]
+                .iter()
+                .all(|it| self.is_debit_covered(id, item, *it))
+            {
+                self.select(id, State::Selected);
+            }
+        }
+    }
+
+    /// Sets `candidates` to the droppable debits of `slot`: all of them, or a sufficient sample.
+    /// Returns the sum and the maximum of their sizes.
+    fn sample_debits(&mut self, slot: SlotId, candidates: &mut Vec<ItemId>) -> (i128, i128) {
+        candidates.clear();
+        let (deficit, debit_count) = (-self.get_slack(slot), self.count_debits(slot));
+        // Varying the start spreads a slot's repeated samples over all its debits.
+        let start = (self.visits % debit_count as u64) as usize;
+        let (mut harmless_count, mut harmless_relief, mut debit_sum, mut max_debit) = (0, 0, 0, 0);
+        for offset in (start..debit_count).chain(0..start) {
+            self.visits += 1;
+            let id = self.get_debit_item(slot, offset);
+            if self.get_state(id) != State::Selected {
+                continue;
+            }
+            let item = self.get_item(id);
+            let debit = i128::from(get_debit(slot, item));
+            if debit == 0 {
+                continue;
+            }
+            candidates.push(id);
+            (debit_sum, max_debit) = (debit_sum + debit, debit.max(max_debit));
+            let [seller_cash, buyer_securities] =
+                get_credit_slots(id, item).map(|it| self.get_slack(it));
+            let is_harmless = (seller_cash >= item.amount.into())
+                & (buyer_securities >= item.quantity.into())
+                & (item.age == self.context.batch_age);
+            harmless_count += usize::from(is_harmless);
+            harmless_relief += if is_harmless { deficit.min(debit) } else { 0 };
+            if harmless_count >= MIN_SAMPLE_COUNT
+                && harmless_relief >= SAMPLE_DEFICIT_MULTIPLE * deficit
+            {
+                break;
+            }
+        }
+        (debit_sum, max_debit)
+    }
+
+    #[inline]
+    fn rank_debit(&self, slot: SlotId, candidates: &[ItemId], index: usize) -> Rank {
+        let (id, item) = (candidates[index], self.get_item(candidates[index]));
+        let relief = (-self.get_slack(slot)).min(get_debit(slot, item).into()).unsigned_abs();
+        let (wait, weight) = match slot.is_cash() {
+            true => (0, self.context.get_weight(item)),
+            false => (self.context.get_wait(item.age), 1),
+        };
+        let score =
+            ((self.estimate_cost(slot, id, item) * u128::from(weight)) << SCORE_SHIFT) / relief;
+        (u128::from(wait) << 96) | (score.min(u64::MAX.into()) << 32) | u128::from(!(index as u32))
+    }
+
+    /// Estimates the value that is lost if the short slot `slot` drops `item`.
+    #[inline]
+    fn estimate_cost(&self, slot: SlotId, id: ItemId, item: &Item) -> u128 {
+        // The part of `size` that the slack of `slot` does not absorb.
+        let get_uncovered = |slot: SlotId, size: u64| {
+            (i128::from(size) - self.get_slack(slot).clamp(0, size.into())).unsigned_abs()
+        };
+        let [seller_cash, buyer_securities] = get_credit_slots(id, item);
+        let value = u128::from(self.context.get_value(item));
+        let securities_damage = match get_uncovered(buyer_securities, item.quantity) {
+            0 => 0,
+            quantity => value * quantity / u128::from(item.quantity),
+        };
+        // A buyer that is short of cash would have had to drop some other purchase.
+        let buyer_deficit =
+            if slot.is_cash() { 0 } else { -self.cash.slots[item.buyer.to_index()].slack };
+        let buyer_relief = buyer_deficit.clamp(0, item.amount.into()).unsigned_abs();
+        value - buyer_relief / 2
+            + get_uncovered(seller_cash, item.amount)
+            + SECURITIES_DAMAGE_WEIGHT * securities_damage
+            + u128::from(self.context.mean_amount / COUNT_COST_DIVISOR + 1)
+    }
+}

@@ -1,0 +1,261 @@
+//! One shard's items and slots during a close.
+
+use hashbrown::HashMap;
+use itertools::Itertools;
+use kairn_protocol::{AssetId, MemberId};
+
+use super::slots::{Slot, SlotTable};
+use crate::{
+    Cover,
+    close::{
+        Backlog, Blocker, FrozenBatch, InvalidDecision, Net,
+        backlog::{BacklogShard, UNBLOCKED},
+        decision::ShardDecision,
+        frozen::{FrozenShard, Item, SlotKey},
+        record::get_instrument,
+        result::check_net,
+    },
+    cover::get_capped_cover,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::close) enum State {
+    Selected,
+    /// Selected, and never dropped: it is between two survivors, or it is reserved as overdue.
+    Locked,
+    Blocked(Blocker),
+    /// It debits a member that stays out.
+    Barred(Blocker),
+    Withdrawn,
+}
+
+impl State {
+    #[inline]
+    pub fn get_blocker(self) -> Option<Blocker> {
+        match self {
+            Self::Blocked(blocker) | Self::Barred(blocker) => Some(blocker),
+            _ => None,
+        }
+    }
+}
+
+pub(in crate::close) struct ShardState<'a> {
+    pub index: usize,
+    pub frozen: &'a FrozenShard,
+    pub waiting: &'a BacklogShard,
+    cover: &'a dyn Cover,
+    /// The items that follow the frozen ones.
+    pub loaded: Vec<Item>,
+    /// By loaded item: its blocker before this close.
+    old_blockers: Vec<Blocker>,
+    /// The item of each loaded index of the store.
+    pub loaded_items: HashMap<u32, u32>,
+    /// By item.
+    pub states: Vec<State>,
+    pub table: SlotTable,
+    /// The positions of the slots that follow the frozen ones.
+    added_keys: Vec<SlotKey>,
+    added_slots: HashMap<SlotKey, u32>,
+    /// The slots that the search did not finish.
+    pub unfinished: Vec<u32>,
+}
+
+/// A member's index, with the instrument and the slot of its position.
+type SlotAtRisk = (usize, (AssetId, u32));
+
+impl<'a> ShardState<'a> {
+    /// Selects all new trades that were not withdrawn. Also returns the frozen positions whose new and
+    /// waiting sales exceed their cover.
+    pub fn new(
+        index: usize,
+        batch: &'a FrozenBatch,
+        backlog: &'a Backlog,
+        cover: &'a dyn Cover,
+    ) -> (Self, Vec<SlotAtRisk>) {
+        let (frozen, waiting) = (&batch.shards[index], &backlog.shards[index]);
+        let mut slots: Vec<_> =
+            frozen.nets.iter().map(|net| Slot::new(0, *net, UNBLOCKED)).collect();
+        let mut gross_sales = frozen.gross_sales.clone();
+        for book in 0..frozen.count_books() {
+            let mut sellers = waiting.get_book(book as u16).map_or(&[][..], |book| &book.sellers);
+            let book_slots = frozen.get_slots(book);
+            let is_sparse = sellers.len() > 8 * book_slots.len();
+            for slot in book_slots {
+                let member = frozen.keys[slot].member;
+                sellers = &sellers[match is_sparse {
+                    true => sellers.partition_point(|seller| seller.member < member),
+                    false => sellers.iter().take_while(|seller| seller.member < member).count(),
+                }..];
+                let Some(seller) = sellers.first() else { break };
+                if seller.member == member {
+                    slots[slot].min_class = seller.min_class;
+                    let quantity = seller.get_quantity().try_into().unwrap_or(u64::MAX);
+                    gross_sales[slot] = gross_sales[slot].saturating_add(quantity);
+                }
+            }
+        }
+        // Listing the sellers first leaves no unpredictable branch between the reads of the cover, so
+        // that their cache misses overlap.
+        let (mut seller_slots, mut seller_count) = (vec![0u32; slots.len()], 0);
+        for (slot, quantity) in (0..).zip(&gross_sales) {
+            seller_slots[seller_count] = slot;
+            seller_count += usize::from(*quantity > 0);
+        }
+        let seller_slots = seller_slots[..seller_count].iter().map(|slot| *slot as usize);
+        let get_position = |slot: usize| {
+            (frozen.keys[slot].member, get_instrument(index, frozen.keys[slot].book.into()))
+        };
+        for slot in seller_slots.clone() {
+            let (member, instrument) = get_position(slot);
+            slots[slot].cover = get_capped_cover(cover, member, instrument);
+        }
+        let mut slots_at_risk = Vec::new();
+        for slot in seller_slots {
+            slots[slot].slack += i128::from(slots[slot].cover);
+            if gross_sales[slot] > slots[slot].cover {
+                let (member, instrument) = get_position(slot);
+                slots_at_risk.push((member.to_index(), (instrument, slot as u32)));
+            }
+        }
+        let mut shard = Self {
+            index,
+            frozen,
+            waiting,
+            cover,
+            loaded: Vec::new(),
+            old_blockers: Vec::new(),
+            loaded_items: HashMap::new(),
+            states: vec![State::Selected; frozen.items.len()],
+            table: SlotTable::new(slots),
+            added_keys: Vec::new(),
+            added_slots: HashMap::new(),
+            unfinished: Vec::new(),
+        };
+        for item in frozen.withdrawn.ones() {
+            shard.states[item] = State::Withdrawn;
+            shard.move_securities(&frozen.items[item], -1);
+        }
+        (shard, slots_at_risk)
+    }
+
+    #[inline]
+    pub fn get_item(&self, index: u32) -> &Item {
+        let frozen = &self.frozen.items;
+        frozen.get(index as usize).unwrap_or_else(|| &self.loaded[index as usize - frozen.len()])
+    }
+
+    #[inline]
+    pub fn get_key(&self, slot: u32) -> SlotKey {
+        let frozen = &self.frozen.keys;
+        *frozen.get(slot as usize).unwrap_or_else(|| &self.added_keys[slot as usize - frozen.len()])
+    }
+
+    pub fn read_cover(&self, key: SlotKey) -> u64 {
+        get_capped_cover(self.cover, key.member, get_instrument(self.index, key.book.into()))
+    }
+
+    /// Adds `item` to the slacks of its two slots if `sign` is 1, and removes it if `sign` is -1.
+    #[inline]
+    pub fn move_securities(&mut self, item: &Item, sign: i64) {
+        let quantity = i128::from(item.quantity as i64 * sign);
+        self.table.slots[item.seller_slot as usize].slack -= quantity;
+        self.table.slots[item.buyer_slot as usize].slack += quantity;
+    }
+
+    /// The cover of a position without any sale is never read, and counts as 0.
+    pub fn find_or_add_slot(&mut self, key: SlotKey) -> u32 {
+        if let Some(slot) =
+            self.frozen.find_slot(key).or_else(|| self.added_slots.get(&key).copied())
+        {
+            return slot;
+        }
+        let slot = self.table.slots.len() as u32;
+        self.table.slots.push(match self.waiting.find_seller(key) {
+            Some(seller) => Slot::new(self.read_cover(key), 0, seller.min_class),
+            None => Slot::new(0, 0, UNBLOCKED),
+        });
+        self.added_keys.push(key);
+        self.added_slots.insert(key, slot);
+        slot
+    }
+
+    /// Adds the waiting trade at `store_index` as a blocked item, and returns its index.
+    pub fn load_trade(&mut self, store_index: u32) -> u32 {
+        let record = self.waiting.store.get_record(store_index);
+        let blocker = self.waiting.store.get_blocker(store_index).expect("the trade waits");
+        let [seller_slot, buyer_slot] = [record.seller(), record.buyer()]
+            .map(|party| self.find_or_add_slot(SlotKey::new(record.book(), party)));
+        let index = u32::try_from(self.states.len()).expect("a shard has below 2^32 items");
+        self.loaded.push(Item::new(record, seller_slot, buyer_slot));
+        self.old_blockers.push(blocker);
+        self.states.push(State::Blocked(blocker));
+        let previous = self.loaded_items.insert(store_index, index);
+        assert_eq!(previous, None, "trade {} was loaded twice", record.number);
+        index
+    }
+
+    /// Returns each loaded item that settles or has another blocker, with its old and its new blocker.
+    pub fn iter_waiting_changes(&self) -> impl Iterator<Item = (u32, Blocker, Option<Blocker>)> {
+        let items = (self.frozen.items.len() as u32..).zip(&self.old_blockers);
+        let blockers =
+            items.map(|(index, old)| (index, *old, self.states[index as usize].get_blocker()));
+        blockers.filter(|(_, old, new)| Some(*old) != *new)
+    }
+
+    pub fn build_decision(&self) -> ShardDecision {
+        let states = (0..).zip(&self.states[..self.frozen.items.len()]);
+        let rolled = states.filter_map(|(index, state)| Some((index, state.get_blocker()?)));
+        let waiting =
+            self.iter_waiting_changes().map(|(index, _, new)| (self.get_item(index).number, new));
+        let unfinished = self.unfinished.iter().map(|slot| self.get_key(*slot));
+        ShardDecision {
+            rolled: rolled.collect(),
+            waiting: waiting.sorted_unstable_by_key(|it| it.0).collect(),
+            unfinished: unfinished.sorted_unstable().dedup().collect(),
+        }
+    }
+
+    /// Makes the selection that `decision` describes. Returns `None` if it describes none.
+    pub fn follow_decision(&mut self, decision: &ShardDecision) -> Option<()> {
+        let can_block =
+            |item: &Item, blocker: Blocker| blocker.get_debit(item.quantity, item.amount) > 0;
+        for &(index, blocker) in &decision.rolled {
+            let item = self.frozen.items.get(index as usize).filter(|it| can_block(it, blocker))?;
+            let old_state =
+                std::mem::replace(&mut self.states[index as usize], State::Blocked(blocker));
+            (old_state == State::Selected).then(|| self.move_securities(item, -1))?;
+        }
+        for &(number, blocker) in &decision.waiting {
+            let store_index = self.waiting.store.find_index(number);
+            let index =
+                self.load_trade(store_index.filter(|it| !self.loaded_items.contains_key(it))?);
+            let (item, old_state) = (*self.get_item(index), self.states[index as usize]);
+            self.states[index as usize] = blocker.map_or(State::Selected, State::Blocked);
+            match blocker {
+                None => self.move_securities(&item, 1),
+                Some(blocker)
+                    if can_block(&item, blocker) && old_state != State::Blocked(blocker) => {}
+                Some(_) => return None,
+            }
+        }
+        Some(())
+    }
+
+    /// Returns the non-zero nets in ascending order of asset and then of member, if all are covered.
+    pub fn list_nets(&self) -> Result<Vec<Net>, InvalidDecision> {
+        let (frozen_slots, added_slots) = self.table.slots.split_at(self.frozen.keys.len());
+        let added = self.added_keys.iter().zip(added_slots).filter(|(_, slot)| slot.get_net() != 0);
+        let added = added.sorted_unstable_by_key(|(key, _)| **key);
+        let placeholder = Net { amount: 0, asset: AssetId::CASH, member: MemberId(0) };
+        let (mut nets, mut count) = (vec![placeholder; frozen_slots.len() + added.len()], 0);
+        for (key, slot) in
+            self.frozen.keys.iter().zip(frozen_slots).merge_by(added, |a, b| a.0 < b.0)
+        {
+            let instrument = get_instrument(self.index, key.book.into());
+            nets[count] = check_net(key.member, instrument, slot.cover, slot.get_net())?;
+            count += usize::from(nets[count].amount != 0);
+        }
+        nets.truncate(count);
+        Ok(nets)
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the close of rules 6. `checker` verifies every close of a `network` from the rules alone.
+
+mod cases;
+mod checker;
+mod exact;
+mod network;
+mod properties;
+mod reasons;
+mod traffic;

@@ -1,0 +1,212 @@
+//! Properties of every close, on seeded traffic. `Network::apply` checks the rules.
+
+use std::collections::BTreeMap;
+
+use kairn_netting::{
+    Parallelism,
+    close::{
+        Backlog, BacklogSnapshot, Close, Collector, FrozenBatch, SHARD_COUNT, adopt_decision,
+        close_batch, compute_cash_calls,
+    },
+};
+use kairn_protocol::{AssetId, MemberId, decode, encode};
+use rand::{RngExt, seq::SliceRandom};
+
+use crate::{
+    checker::{Nets, compute_nets, compute_worst_cases},
+    network::Network,
+    traffic::Traffic,
+};
+
+/// `KAIRN_CLOSE_SEEDS=N` runs N seeds instead of the default number.
+fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
+    0..std::env::var("KAIRN_CLOSE_SEEDS").map_or(default_count, |count| count.parse().unwrap())
+}
+
+fn create_network(seed: u64, traffic: &Traffic) -> Network {
+    println!("seed {seed}");
+    let create = if seed.is_multiple_of(2) { Network::new } else { Network::with_large_backlog };
+    create(traffic.member_count.into())
+}
+
+fn assert_equal_closes(actual: &Close, expected: &Close) {
+    assert_eq!(actual.decision, expected.decision);
+    assert_eq!((actual.counts, &actual.summaries), (expected.counts, &expected.summaries));
+    for member in (0..expected.summaries.len() as u16).map(MemberId) {
+        assert_eq!(actual.cash_transfers.get(member), expected.cash_transfers.get(member));
+        for (actual, expected) in actual.shards.iter().zip(&expected.shards) {
+            assert_eq!(actual.transfers.get(member), expected.transfers.get(member));
+            assert_eq!(actual.trade_changes.get(member), expected.trade_changes.get(member));
+        }
+    }
+}
+
+fn restore_backlog(backlog: &Backlog, parallelism: Parallelism) -> Backlog {
+    let snapshot: BacklogSnapshot = decode(&encode(&backlog.snapshot())).unwrap();
+    Backlog::restore(snapshot, parallelism).unwrap()
+}
+
+/// Collects the trades in another order, and in two collectors.
+fn restore_batch(
+    batch: &FrozenBatch,
+    traffic: &mut Traffic,
+    parallelism: Parallelism,
+) -> FrozenBatch {
+    let mut trades: Vec<_> = batch.iter_trades().collect();
+    trades.shuffle(&mut traffic.rng);
+    let mut collectors = [Collector::default(), Collector::default()];
+    trades.iter().for_each(|it| collectors[traffic.rng.random_range(0..2)].add(it.0));
+    let [mut collector, other] = collectors;
+    collector.append(other);
+    let mut restored = collector.freeze(batch.batch_id(), batch.member_count(), parallelism);
+    for (trade, _) in trades.into_iter().filter(|(_, is_withdrawn)| *is_withdrawn) {
+        assert_eq!(restored.withdraw(&trade.trade), Some(trade));
+    }
+    restored
+}
+
+#[test]
+fn every_close_keeps_the_rules_and_finishes() {
+    let (mut rolled_count, mut settled_late_count, mut overdue_count) = (0, 0, 0);
+    for seed in list_seeds(160) {
+        let mut traffic = Traffic::new(seed);
+        let mut network = create_network(seed, &traffic);
+        for batch in 0..16 {
+            if batch % 8 != 6 {
+                traffic.submit_trades(&mut network);
+                traffic.change_network(&mut network);
+            }
+            let batch_id = network.batch_id;
+            network.freeze();
+            traffic.change_network(&mut network);
+            let close = network.compute_close(None, Parallelism::Sequential);
+            assert!(!close.decision.work.is_unfinished);
+            let settled = network.apply(&close);
+            rolled_count += close.counts.rolled_count;
+            settled_late_count += settled.iter().filter(|it| it.age < batch_id).count();
+            overdue_count += settled.iter().filter(|it| it.age.0 + 6 <= batch_id.0).count();
+        }
+    }
+    assert!(rolled_count > 0 && settled_late_count > 5000 && overdue_count > 500);
+}
+
+#[test]
+fn cold_warm_restored_and_adopting_replicas_agree() {
+    let parallelism = Parallelism::Sequential;
+    for seed in list_seeds(40).map(|seed| seed + 1_000_000) {
+        let mut traffic = Traffic::new(seed);
+        let mut network = create_network(seed, &traffic);
+        let mut pages = BTreeMap::new();
+        for _ in 0..12 {
+            traffic.submit_trades(&mut network);
+            network.freeze();
+            let prepared = network.compute_close(None, parallelism);
+            traffic.change_network(&mut network);
+            let cold = network.compute_close(None, parallelism);
+            assert_equal_closes(&network.compute_close(Some(&prepared), parallelism), &cold);
+
+            let batch = restore_batch(network.frozen.as_ref().unwrap(), &mut traffic, parallelism);
+            let funding = network.accounts.get_funding();
+            let [mut restored, mut adopting] =
+                [(); 2].map(|_| restore_backlog(&network.backlog, parallelism));
+            let close = close_batch(&batch, &restored, &funding, None, parallelism, &mut |_| ());
+            assert_equal_closes(&close, &cold);
+            restored.apply(&batch, &close, parallelism);
+            let decision = decode(&encode(&cold.decision)).unwrap();
+            let close = adopt_decision(&batch, &adopting, &funding, decision, parallelism).unwrap();
+            assert_equal_closes(&close, &cold);
+            adopting.apply(&batch, &close, parallelism);
+
+            network.apply(&cold);
+            let snapshot = network.backlog.snapshot();
+            assert!(restored.snapshot() == snapshot && adopting.snapshot() == snapshot);
+            for page in snapshot.pages {
+                assert_eq!(*pages.entry(page.id).or_insert(page.clone()), page);
+            }
+            if traffic.rng.random_bool(0.2) {
+                network.backlog = adopting;
+            }
+        }
+    }
+}
+
+#[test]
+fn thread_counts_agree_on_a_batch_that_is_resolved_in_parallel() {
+    let mut traffic = Traffic {
+        member_count: 60,
+        instrument_count: 200,
+        trade_count: 36_000,
+        max_size: 1000,
+        deposit_percents: [60, 3],
+        event_probability: 0.25,
+        ..Traffic::new(1)
+    };
+    let mut network = Network::new(traffic.member_count.into());
+    for _ in 0..2 {
+        traffic.submit_trades(&mut network);
+        traffic.submit_trades(&mut network);
+        network.freeze();
+        traffic.change_network(&mut network);
+        let expected = network.compute_close(None, Parallelism::Sequential);
+        let snapshots = [2, 5].map(|thread_count| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+            pool.install(|| {
+                let (parallelism, funding) =
+                    (Parallelism::CurrentPool, network.accounts.get_funding());
+                let batch =
+                    restore_batch(network.frozen.as_ref().unwrap(), &mut traffic, parallelism);
+                let mut backlog = restore_backlog(&network.backlog, parallelism);
+                let close = close_batch(&batch, &backlog, &funding, None, parallelism, &mut |_| ());
+                assert_equal_closes(&close, &expected);
+                backlog.apply(&batch, &close, parallelism);
+                backlog.snapshot()
+            })
+        });
+        network.apply(&expected);
+        assert!(snapshots.iter().all(|snapshot| *snapshot == network.backlog.snapshot()));
+    }
+}
+
+#[test]
+fn frozen_positions_are_the_net_of_the_new_trades_and_never_change() {
+    for seed in list_seeds(30) {
+        let mut traffic = Traffic { event_probability: 0.3, ..Traffic::new(seed) };
+        let mut network = Network::new(traffic.member_count.into());
+        let members = (0..traffic.member_count).map(MemberId);
+        for _ in 0..4 {
+            traffic.submit_trades(&mut network);
+            let new: Vec<_> = network.collector.iter_trades().map(|it| it.trade).collect();
+            network.freeze();
+            let all: Vec<_> = network.pending.values().map(|it| &it.0.trade).collect();
+            let (nets, worst_cases) =
+                (compute_nets(all.iter().copied()), compute_worst_cases(&all));
+            let calls = compute_cash_calls(network.frozen.as_ref().unwrap(), &network.backlog, &[]);
+            for (member, call) in members.clone().zip(calls) {
+                let [net, worst_case] =
+                    [&nets, &worst_cases].map(|it| *it.get(&(member, AssetId::CASH)).unwrap_or(&0));
+                assert_eq!((call.net, call.worst_case), (net, worst_case.unsigned_abs()));
+                let purchases = all.iter().filter(|trade| trade.buyer == member);
+                assert_eq!(call.gross_purchases, purchases.map(|it| u128::from(it.amount)).sum());
+                assert_eq!(
+                    call.has_trades,
+                    all.iter().any(|it| [it.buyer, it.seller].contains(&member))
+                );
+            }
+
+            traffic.change_network(&mut network);
+            let (batch, mut positions) = (network.frozen.as_ref().unwrap(), Nets::new());
+            positions
+                .extend(members.clone().map(|it| ((it, AssetId::CASH), batch.get_cash_net(it))));
+            positions.retain(|_, net| *net != 0);
+            for part in (0..SHARD_COUNT).map(|shard| batch.group_positions(shard)) {
+                for member in members.clone() {
+                    positions
+                        .extend(part.get(member).iter().map(|it| ((member, it.asset), it.net)));
+                }
+            }
+            assert_eq!(positions, compute_nets(&new));
+            assert!(positions.iter().all(|(it, net)| batch.get_net(it.0, it.1) == *net));
+            network.apply(&network.compute_close(None, Parallelism::Sequential));
+        }
+    }
+}
