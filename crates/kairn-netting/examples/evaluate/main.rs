@@ -1,6 +1,7 @@
 //! Measures netting on generated batches, and prints CSV:
-//! `cargo run --release -p kairn-netting --example evaluate -- share` (or `speed`).
+//! `cargo run --release -p kairn-netting --example evaluate -- share` (or `speed`, `batches`).
 
+mod batches;
 mod cases;
 mod share;
 mod speed;
@@ -17,11 +18,14 @@ enum Command {
     Share(share::Options),
     /// Prints the median (and maximum) milliseconds of each step, and its operation counts.
     Speed(speed::Options),
+    /// Prints the times and the settled shares of consecutive batches, with their backlog.
+    Batches(batches::Options),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Share(options) => share::print_shares(&options),
+        Command::Batches(options) => batches::print_batches(&options),
         Command::Speed(options) => speed::print_timings(&options),
     }
 }

@@ -10,12 +10,13 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use kairn_netting::{
     Parallelism,
+    close::{Backlog, Collector, EligibleTrade, Funding, SHARD_COUNT, close_batch},
     legacy::{
-        BacklogRules, Cover, Readmission, RolledTrade, WaitingTrades, resolve_batch,
+        BacklogRules, Cover, MemberStatus, Readmission, RolledTrade, WaitingTrades, resolve_batch,
         resolve_carrying_batch,
     },
 };
-use kairn_protocol::{AssetId, Trade};
+use kairn_protocol::{AssetId, BatchId, Trade};
 
 use crate::cases::{Case, CoverTable, Market, Problem};
 
@@ -41,7 +42,8 @@ const ALGORITHMS: [(&str, Readmission); 3] = [
 
 pub fn print_shares(options: &Options) -> Result<()> {
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
-    let names = ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name)).chain(["rules_4"]);
+    let names =
+        ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name)).chain(["rules_4", "rules_6"]);
     let columns = Vec::from_iter(names.map(|name| format!("{name}_value,{name}_count")));
     println!("problem,{}", columns.join(","));
     for &seed in &options.seeds {
@@ -54,6 +56,7 @@ pub fn print_shares(options: &Options) -> Result<()> {
                 row.push(measure_share(&problem, &settle_net(&problem, algorithm))?);
             }
             row.push(measure_share(&problem, &settle_by_rules_4(&problem))?);
+            row.push(measure_share(&problem, &settle_by_rules_6(&problem))?);
             println!("{}", row.join(","));
             if let Some(directory) = &options.export_directory {
                 export_problem(&problem, &directory.join(name))?;
@@ -83,6 +86,26 @@ fn settle_by_rules_4(problem: &Problem) -> Vec<bool> {
         |_| (),
     );
     mark_settled_trades(problem, &result.resolution.rolled)
+}
+
+fn settle_by_rules_6(problem: &Problem) -> Vec<bool> {
+    let (mut collector, backlog) = (Collector::default(), Backlog::default());
+    for &trade in problem.batch.trades() {
+        collector.add(EligibleTrade { trade, age: BatchId::FIRST, is_submitted_by_buyer: false });
+    }
+    let batch = collector.freeze(BatchId::FIRST, problem.statuses.len(), Parallelism::CurrentPool);
+    let is_authorised =
+        &Vec::from_iter(problem.statuses.iter().map(|it| *it == MemberStatus::Active));
+    let funding = Funding { cover: &problem.cover, is_authorised, is_readmission_enabled: true };
+    let close =
+        close_batch(&batch, &backlog, &funding, None, Parallelism::CurrentPool, &mut |_| ());
+    let mut is_settled = vec![false; problem.batch.trades().len()];
+    for it in (0..SHARD_COUNT).flat_map(|shard| close.iter_settled(shard, &batch, &backlog)) {
+        is_settled
+            [problem.batch.find_trade_index(it.trade.number).expect("it was added") as usize] =
+            true;
+    }
+    is_settled
 }
 
 fn mark_settled_trades(problem: &Problem, rolled: &[RolledTrade]) -> Vec<bool> {

@@ -97,6 +97,13 @@ impl Backlog {
         self.shards.iter().map(|shard| shard.store.count_trades()).sum()
     }
 
+    /// Returns the bytes that it has allocated, without the caches. It reads the whole index.
+    pub fn estimate_memory(&self) -> usize {
+        let cash =
+            self.members.iter().map(|it| it.cash_queue.estimate_memory() + it.unverified.len() / 8);
+        self.shards.iter().map(BacklogShard::estimate_memory).chain(cash).sum()
+    }
+
     pub fn get_summary(&self, member: MemberId) -> BacklogSummary {
         self.members.get(member.to_index()).map(|member| member.summary).unwrap_or_default()
     }

@@ -64,6 +64,11 @@ impl<const IS_GROUPED: bool> Queue<IS_GROUPED> {
         self.length
     }
 
+    pub(super) fn estimate_memory(&self) -> usize {
+        let entry_count: usize = self.chunks.iter().map(|chunk| chunk.entries.capacity()).sum();
+        self.chunks.capacity() * size_of::<Chunk>() + entry_count * size_of::<Entry>()
+    }
+
     #[inline]
     fn get_group(tag: u16) -> u16 {
         if IS_GROUPED { tag } else { 0 }

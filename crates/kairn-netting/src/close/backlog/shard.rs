@@ -91,6 +91,17 @@ impl BacklogShard {
         shard
     }
 
+    pub(super) fn estimate_memory(&self) -> usize {
+        let books = self.books.iter().map(|Book { sellers, sales, purchases }| {
+            sellers.capacity() * size_of::<Seller>()
+                + sales.estimate_memory()
+                + purchases.estimate_memory()
+        });
+        self.store.estimate_memory()
+            + self.books.capacity() * size_of::<Book>()
+            + books.sum::<usize>()
+    }
+
     #[inline]
     pub fn get_book(&self, book: u16) -> Option<&Book> {
         self.books.get(usize::from(book))

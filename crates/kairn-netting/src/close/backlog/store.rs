@@ -65,6 +65,13 @@ impl Store {
         self.by_number.len()
     }
 
+    pub(super) fn estimate_memory(&self) -> usize {
+        let record_count: usize = self.pages.iter().map(|page| page.records.capacity()).sum();
+        record_count * size_of::<Record>()
+            + self.blockers.capacity()
+            + self.by_number.allocation_size()
+    }
+
     /// Returns a bound above every trade's index.
     pub fn index_bound(&self) -> u32 {
         let last_length = self.pages.last().map_or(0, |page| page.records.len());
