@@ -134,6 +134,11 @@ impl Ledger {
             || self.settlement.prepare_freeze(self.admission.directory())
     }
 
+    /// Returns a record of the trade-id index, unless [`Self::apply_with_matches`] left it to its caller.
+    pub fn find_record(&self, date: TradeDate, key: TradeKey) -> Option<TradeRecord> {
+        self.index.find_records(&[(date, key)])[0]
+    }
+
     /// Returns the events of the last entry.
     pub fn events(&self) -> &EventBuffer {
         &self.events

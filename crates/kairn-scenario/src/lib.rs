@@ -7,13 +7,17 @@
 mod name_index;
 mod replay;
 mod results;
+mod rows;
 mod scenario;
 mod scenario_reader;
+mod scenario_writer;
 mod trade_reader;
 
 pub use kairn_table::InputError;
 use kairn_table::jobs;
 pub use replay::*;
 pub use results::*;
+pub use rows::ScenarioRow;
 pub use scenario::*;
+pub use scenario_writer::write_scenario;
 pub use trade_reader::*;

@@ -1,10 +1,11 @@
 //! A scenario without its trades, and the commands that set a network up for it.
 
 use kairn_protocol::{
-    Agreement, AgreementLimit, AssetAmount, AssetId, BatchId, Command, Deposit, IssuerId, MemberId,
-    Parameters, Principal, limits::MAX_COMMAND_ITEMS,
+    Agreement, AgreementLimit, AgreementMode, AssetAmount, AssetId, BatchId, Command, Deposit,
+    Instruction, IssuerId, MemberId, Parameters, Principal, TradeDate, TradeId, TradeNumber,
+    limits::MAX_COMMAND_ITEMS,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// The issuer of every instrument of a scenario: the first one that the operator admits.
 pub const DEPOSITORY: IssuerId = IssuerId(1);
@@ -14,7 +15,7 @@ pub(crate) const MAX_SCENARIO_DAYS: u16 = 3650;
 const MAX_FUNDING_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The contents of `scenario.toml`. Other keys are ignored, because the format may gain keys.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Settings {
     pub currency: String,
@@ -22,12 +23,20 @@ pub struct Settings {
     pub funding_timeout_ms: u64,
     /// The number of batches that run after the one that holds the last trade or event.
     pub drain_batches: u64,
+    /// Of every member with every other.
+    pub agreements: AgreementMode,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         let Parameters { batch_interval_ms, funding_timeout_ms, .. } = Parameters::default();
-        Self { currency: "EUR".to_owned(), batch_interval_ms, funding_timeout_ms, drain_batches: 3 }
+        Self {
+            currency: "EUR".to_owned(),
+            batch_interval_ms,
+            funding_timeout_ms,
+            drain_batches: 3,
+            agreements: AgreementMode::Trusted,
+        }
     }
 }
 
@@ -48,7 +57,7 @@ pub enum Action {
     ResumeFunding,
 }
 
-/// One row of `events.csv`.
+/// A row of `events.csv` that concerns an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScenarioEvent {
     pub time_ms: u64,
@@ -75,8 +84,41 @@ impl ScenarioEvent {
     }
 }
 
+/// A row of `events.csv` that holds, releases or cancels a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledInstruction {
+    pub time_ms: u64,
+    pub member: MemberId,
+    pub trade_id: TradeId,
+    pub instruction: Instruction,
+}
+
+impl ScheduledInstruction {
+    /// `number` is that of the member's trade with the id, if the ledger has accepted one.
+    pub fn to_command(&self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
+        match (self.instruction, number) {
+            (Instruction::Hold, Some(trade)) => Command::Hold { trade },
+            (Instruction::Release, Some(trade)) => Command::Release { trade },
+            (Instruction::Cancel, Some(trade)) => Command::Cancel { trade },
+            (instruction, None) => {
+                Command::InstructId { instruction, id: (trade_date, self.trade_id.compute_key()) }
+            }
+        }
+    }
+}
+
 fn get_issuer(asset: AssetId) -> Principal {
     Principal::Issuer(if asset == AssetId::CASH { IssuerId::CENTRAL_BANK } else { DEPOSITORY })
+}
+
+/// Returns the fewest commands of the issuers that credit `deposits`.
+pub fn build_deposit_commands(deposits: &[Deposit]) -> Vec<(Principal, Command)> {
+    let (cash, securities): (Vec<Deposit>, Vec<Deposit>) =
+        deposits.iter().partition(|deposit| deposit.asset == AssetId::CASH);
+    cash.chunks(MAX_COMMAND_ITEMS)
+        .chain(securities.chunks(MAX_COMMAND_ITEMS))
+        .map(|deposits| (get_issuer(deposits[0].asset), Command::Deposit(deposits.into())))
+        .collect()
 }
 
 /// Everything about a period of trading but its trades.
@@ -91,6 +133,8 @@ pub struct Scenario {
     pub opening_balances: Vec<Deposit>,
     /// In time order.
     pub events: Vec<ScenarioEvent>,
+    /// In time order. Their order among `events` changes no result.
+    pub instructions: Vec<ScheduledInstruction>,
 }
 
 impl Scenario {
@@ -101,7 +145,9 @@ impl Scenario {
 
     /// Returns the last batch of the run, drain included.
     pub fn compute_last_batch(&self, last_trade_time_ms: Option<u64>) -> BatchId {
-        let last_time_ms = last_trade_time_ms.max(self.events.last().map(|event| event.time_ms));
+        let last_time_ms = last_trade_time_ms
+            .max(self.events.last().map(|event| event.time_ms))
+            .max(self.instructions.last().map(|instruction| instruction.time_ms));
         let last_active = self.compute_batch_id(last_time_ms.unwrap_or(0));
         BatchId(last_active.0.saturating_add(self.settings.drain_batches))
     }
@@ -128,18 +174,13 @@ impl Scenario {
 
     /// Returns the issuers' commands that credit the opening balances.
     pub fn build_opening_deposits(&self) -> Vec<(Principal, Command)> {
-        let (cash, securities): (Vec<Deposit>, Vec<Deposit>) =
-            self.opening_balances.iter().partition(|deposit| deposit.asset == AssetId::CASH);
-        cash.chunks(MAX_COMMAND_ITEMS)
-            .chain(securities.chunks(MAX_COMMAND_ITEMS))
-            .map(|deposits| (get_issuer(deposits[0].asset), Command::Deposit(deposits.into())))
-            .collect()
+        build_deposit_commands(&self.opening_balances)
     }
 
     /// Returns `member`'s command that takes trades from every other member, without limit.
     pub fn build_agreements(&self, member: MemberId) -> Command {
         let submitters = self.iter_member_ids().filter(|submitter| *submitter != member);
-        let limit = AgreementLimit::Unlimited;
+        let limit = AgreementLimit::new(self.settings.agreements, None);
         Command::SetAgreements(submitters.map(|submitter| Agreement { submitter, limit }).collect())
     }
 

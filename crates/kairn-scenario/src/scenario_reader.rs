@@ -8,15 +8,16 @@ use std::{
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{
-    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, ParseError, is_valid_bic,
+    AssetAmount, AssetId, DAY_MS, Deposit, Instruction, MemberId, ParseError, TradeId,
+    is_valid_bic,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
     parse_amount, parse_bic, parse_currency, parse_isin,
 };
 use kairn_table::{InputError, Row, Table};
 
 use crate::{
-    Action, Scenario, ScenarioEvent, ScenarioMember, Settings, name_index::NameIndex,
-    scenario::MAX_SCENARIO_DAYS,
+    Action, Scenario, ScenarioEvent, ScenarioMember, ScheduledInstruction, Settings,
+    name_index::NameIndex, scenario::MAX_SCENARIO_DAYS,
 };
 
 impl Scenario {
@@ -32,7 +33,7 @@ impl Scenario {
         scenario.opening_balances =
             read_balances(&directory.join("balances.csv"), &scenario, Arc::clone(&names))?;
         if let Some(events_path) = find_events_file(directory)? {
-            scenario.events = read_events(&events_path, &names)?;
+            (scenario.events, scenario.instructions) = read_events(&events_path, &names)?;
         }
         Ok(scenario)
     }
@@ -131,6 +132,9 @@ pub(crate) fn describe_time_order(previous_time_ms: u64) -> String {
     format!("is below the previous row's {previous_time_ms}; rows must be in time order")
 }
 
+/// Ends the message for a part of the scenario format that the ledger cannot honour.
+pub(crate) const UNSUPPORTED: &str = "is not supported by this release";
+
 /// Returns whether `texts` start with a `time_ms`, and have the next two columns too.
 pub(crate) fn is_timed_row(texts: &[String]) -> bool {
     parse_amount(&texts[0]).is_ok() && texts[1..3].iter().all(|text| !text.is_empty())
@@ -185,15 +189,47 @@ fn read_balances(
     Ok(balances)
 }
 
-fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, InputError> {
+fn read_instruction(
+    row: Row,
+    names: &NameIndex,
+    time_ms: u64,
+    instruction: Instruction,
+) -> Result<ScheduledInstruction, InputError> {
+    if row.parse_optional_amount(4)?.is_some_and(|amount| amount > 0) {
+        return Err(
+            row.build_field_error(4, "is not empty or 0; the action concerns the whole trade")
+        );
+    }
+    let trade_id = TradeId::new(row.get_bytes(5)).ok_or_else(|| match row.has_column(5) {
+        true => row.build_field_error(5, "does not have 1 to 52 printable ASCII characters"),
+        false => row.build_field_error(1, "needs a column trade_id"),
+    })?;
+    Ok(ScheduledInstruction { time_ms, member: read_member(row, 2, names)?, trade_id, instruction })
+}
+
+fn read_events(
+    path: &Path,
+    names: &NameIndex,
+) -> Result<(Vec<ScenarioEvent>, Vec<ScheduledInstruction>), InputError> {
     let columns = ["time_ms", "action", "member", "asset", "amount"];
-    let mut table = Table::open(path, &columns, &[], is_timed_row)?;
-    let mut events = Vec::<ScenarioEvent>::new();
+    let mut table = Table::open(path, &columns, &["trade_id"], is_timed_row)?;
+    let (mut events, mut instructions, mut time_ms) = (Vec::new(), Vec::new(), 0);
     while let Some(row) = table.read_row()? {
-        let time_ms = read_time_ms(row, events.last().map_or(0, |event| event.time_ms))?;
+        time_ms = read_time_ms(row, time_ms)?;
+        let name = row.get_text(1)?.to_ascii_lowercase();
+        let instruction = match name.as_str() {
+            "hold" => Some(Instruction::Hold),
+            "release" => Some(Instruction::Release),
+            "cancel" => Some(Instruction::Cancel),
+            _ => None,
+        };
+        if let Some(instruction) = instruction {
+            instructions.push(read_instruction(row, names, time_ms, instruction)?);
+            continue;
+        }
         let read_asset_amount =
             || Ok(AssetAmount { asset: read_asset(row, 3, names)?, amount: row.parse_amount(4)? });
-        let action = match row.get_text(1)?.to_ascii_lowercase().as_str() {
+        let action = match name.as_str() {
             "authorise" => Action::Authorise(read_asset_amount()?),
             "revoke" if row.parse_optional_amount(4)?.is_some_and(|amount| amount > 0) => {
                 return Err(
@@ -205,13 +241,14 @@ fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, Inp
             "withdraw" => Action::Withdraw(read_asset_amount()?),
             "stop_funding" => Action::StopFunding,
             "resume_funding" => Action::ResumeFunding,
+            "split" => return Err(row.build_field_error(1, UNSUPPORTED)),
             _ => {
-                let predicate =
-                    "is not authorise, revoke, deposit, withdraw, stop_funding or resume_funding";
+                let predicate = "is not authorise, revoke, deposit, withdraw, stop_funding, \
+                    resume_funding, hold, release or cancel";
                 return Err(row.build_field_error(1, predicate));
             }
         };
         events.push(ScenarioEvent { time_ms, member: read_member(row, 2, names)?, action });
     }
-    Ok(events)
+    Ok((events, instructions))
 }

@@ -1,18 +1,25 @@
 //! Streams the rows of `trades.csv`.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
-use kairn_protocol::{AssetId, MemberId, Side, TradeId, TradeRejection, TradeTerms};
+use kairn_protocol::{AssetId, Instruction, MemberId, Side, TradeId, TradeRejection, TradeTerms};
 use kairn_table::{InputError, ParsedBlock, Row, Table};
 
 use crate::{
-    Scenario,
+    Scenario, ScheduledInstruction,
     name_index::NameIndex,
-    scenario_reader::{describe_time_order, is_timed_row, read_time_ms},
+    scenario_reader::{UNSUPPORTED, describe_time_order, is_timed_row, read_time_ms},
 };
 
 const COLUMNS: [&str; 8] =
     ["time_ms", "trade_id", "submitter", "buyer", "seller", "isin", "quantity", "amount"];
+const OPTIONAL_COLUMNS: [&str; 5] = ["hold", "settlement_date", "kind", "after", "allows_partial"];
 const TRADE_ID: usize = 1;
 const SUBMITTER: usize = 2;
 const BUYER: usize = 3;
@@ -20,6 +27,11 @@ const SELLER: usize = 4;
 const ISIN: usize = 5;
 const QUANTITY: usize = 6;
 const AMOUNT: usize = 7;
+const HOLD: usize = 8;
+const SETTLEMENT_DATE: usize = 9;
+const KIND: usize = 10;
+const AFTER: usize = 11;
+const ALLOWS_PARTIAL: usize = 12;
 
 /// A trade that `submitter` sends `time_us` after the start of batch 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +40,29 @@ pub struct ScheduledTrade {
     pub trade_id: TradeId,
     pub submitter: MemberId,
     pub terms: TradeTerms,
+    /// The column `hold`. See [`Self::to_hold`].
+    pub is_held: bool,
+}
+
+impl ScheduledTrade {
+    /// Returns the row with which the counterparty matches this trade, at the same time.
+    #[inline]
+    pub fn to_counterparty_row(&self) -> Self {
+        let submitter = self.terms.counterparty;
+        let terms = self.terms.to_trade(self.submitter, Default::default()).to_terms(submitter);
+        Self { submitter, terms, is_held: false, ..*self }
+    }
+
+    /// Returns the instruction that must apply just before the row, if the row has `hold`.
+    #[inline]
+    pub fn to_hold(&self) -> Option<ScheduledInstruction> {
+        self.is_held.then_some(ScheduledInstruction {
+            time_ms: self.time_us / 1000,
+            member: self.submitter,
+            trade_id: self.trade_id,
+            instruction: Instruction::Hold,
+        })
+    }
 }
 
 /// A well-formed row that no member could submit. The run continues without it.
@@ -62,7 +97,7 @@ pub struct TradeReader {
     rows: std::vec::IntoIter<TradeRecordRow>,
     /// The error that follows `rows`.
     error: Option<InputError>,
-    byte_offset: u64,
+    byte_offset: Arc<AtomicU64>,
     previous_time_ms: u64,
 }
 
@@ -70,21 +105,21 @@ impl TradeReader {
     /// Opens `trades.csv` in the `directory` from which `scenario` was loaded.
     pub fn open(directory: &Path, scenario: &Scenario) -> Result<Self, InputError> {
         let (path, names) = (directory.join("trades.csv"), NameIndex::new(scenario));
-        let blocks = Table::open(&path, &COLUMNS, &[], is_timed_row)?
+        let blocks = Table::open(&path, &COLUMNS, &OPTIONAL_COLUMNS, is_timed_row)?
             .parse_in_parallel(move |row, previous| parse_trade(row, previous, &names));
         Ok(Self {
             file_name: path.display().to_string(),
             blocks: Box::new(blocks),
             rows: Vec::new().into_iter(),
             error: None,
-            byte_offset: 0,
+            byte_offset: Arc::default(),
             previous_time_ms: 0,
         })
     }
 
-    /// Returns the number of bytes consumed, for progress reports.
-    pub fn get_byte_offset(&self) -> u64 {
-        self.byte_offset
+    /// Returns a counter of the bytes consumed, for progress reports on another thread.
+    pub fn share_byte_offset(&self) -> Arc<AtomicU64> {
+        self.byte_offset.clone()
     }
 
     /// Checks the time order across the start of `block`, which its thread could not see.
@@ -100,7 +135,7 @@ impl TradeReader {
             self.previous_time_ms = last.get_time_us() / 1000;
         }
         (self.rows, self.error) = (block.values.into_iter(), block.error);
-        self.byte_offset = block.end_byte_offset;
+        self.byte_offset.store(block.end_byte_offset, Relaxed);
     }
 }
 
@@ -122,15 +157,48 @@ impl Iterator for TradeReader {
 }
 
 #[inline]
+fn read_flag(row: Row, column: usize) -> Result<bool, InputError> {
+    if row.get_bytes(column).is_empty() {
+        return Ok(false);
+    }
+    let text = row.get_text(column)?;
+    let is_any = |words: &[&str]| words.iter().any(|word| text.eq_ignore_ascii_case(word));
+    let is_true = is_any(&["true", "1", "yes", "y"]);
+    if is_true || is_any(&["false", "0", "no", "n", ""]) {
+        return Ok(is_true);
+    }
+    Err(row.build_field_error(column, "is not true or false"))
+}
+
+/// Ignoring one of these terms would settle another trade than the row describes.
+#[inline]
+fn refuse_unsupported_terms(row: Row) -> Result<(), InputError> {
+    for column in [SETTLEMENT_DATE, KIND, AFTER] {
+        if !row.get_bytes(column).is_empty() {
+            let text = row.get_text(column)?;
+            if !(matches!(text, "" | "0") || column == KIND && text.eq_ignore_ascii_case("dvp")) {
+                return Err(row.build_field_error(column, UNSUPPORTED));
+            }
+        }
+    }
+    match read_flag(row, ALLOWS_PARTIAL)? {
+        true => Err(row.build_field_error(ALLOWS_PARTIAL, UNSUPPORTED)),
+        false => Ok(()),
+    }
+}
+
+#[inline]
 fn parse_trade(
     row: Row,
     previous: Option<&TradeRecordRow>,
     names: &NameIndex,
 ) -> Result<TradeRecordRow, InputError> {
     let time_us = read_time_ms(row, previous.map_or(0, |row| row.get_time_us() / 1000))? * 1000;
+    refuse_unsupported_terms(row)?;
+    let is_held = read_flag(row, HOLD)?;
     let (quantity, amount) = (row.parse_amount(QUANTITY)?, row.parse_amount(AMOUNT)?);
     Ok(match resolve_trade(row, names, time_us, quantity, amount) {
-        Ok(trade) => TradeRecordRow::Valid(trade),
+        Ok(trade) => TradeRecordRow::Valid(ScheduledTrade { is_held, ..trade }),
         Err(reason) => TradeRecordRow::Rejected(Box::new(RejectedRow {
             time_us,
             trade_id: row.get_bytes(TRADE_ID).into(),
@@ -164,5 +232,5 @@ fn resolve_trade(
         _ => return Err(TradeRejection::SubmitterNotParty),
     };
     let terms = TradeTerms { side, counterparty, instrument, quantity, amount };
-    Ok(ScheduledTrade { time_us, trade_id, submitter, terms })
+    Ok(ScheduledTrade { time_us, trade_id, submitter, terms, is_held: false })
 }

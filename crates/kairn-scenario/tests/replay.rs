@@ -6,7 +6,7 @@ use std::{
 };
 
 use kairn_protocol::MemberId;
-use kairn_scenario::{ReplayError, TradeTotals, replay_scenario};
+use kairn_scenario::{ReplayError, ReplayOptions, TradeTotals, replay_scenario};
 use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tempfile::TempDir;
@@ -15,6 +15,9 @@ const MAX: u64 = i64::MAX as u64;
 /// Rows use these short names, which stand for valid BICs and an ISIN.
 const NAMES: [(&str, &str); 4] =
     [("$A", "AAAADEFF"), ("$B", "BBBBDEFF"), ("$C", "CCCCDEFF"), ("$X", "DE0001102580")];
+
+const OPTIONS: ReplayOptions =
+    ReplayOptions { is_readmission_enabled: true, writes_only_batches: false };
 
 /// A scenario directory, with its results in a subdirectory.
 struct Fixture(TempDir);
@@ -53,6 +56,18 @@ impl Fixture {
         self.write_file("events.csv", &format!("time_ms,action,member,asset,amount\n{rows}"));
     }
 
+    /// Each row has one more field, for `column`.
+    fn write_trades_with(&self, column: &str, rows: &str) {
+        let header = "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount";
+        self.write_file("trades.csv", &format!("{header},{column}\n{rows}"));
+    }
+
+    fn write_instructions(&self, rows: &str) {
+        let header = "time_ms,action,member,trade_id,asset,amount";
+        let rows = Vec::from_iter(rows.lines().map(|row| format!("{row},,")));
+        self.write_file("events.csv", &format!("{header}\n{}", rows.join("\n")));
+    }
+
     fn get_output_directory(&self) -> PathBuf {
         self.0.path().join("results")
     }
@@ -61,7 +76,7 @@ impl Fixture {
         replay_scenario(
             self.0.path(),
             &self.get_output_directory(),
-            is_readmission_enabled,
+            ReplayOptions { is_readmission_enabled, ..OPTIONS },
             &mut |_| {},
         )
     }
@@ -83,7 +98,7 @@ fn first_row_wins_and_invalid_rows_are_rejected_alone() {
          1,b,$A,$A,$B,EUR,1,1\n1,b,ZZ,ZZ,$B,$X,1,1\n1,,$A,$A,$B,$X,1,1\n999,b,$A,$A,$B,$X,1,1\n\
          1000,\" =c,\"\"d \",$A,$A,$B,$X,1,1\n1000,a,$B,$A,$B,$X,1,1",
     );
-    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 4, settled: 4, pending: 0 });
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(4, 0, 0));
     let expected_prefixes = [
         "a,$B,accepted,1,",
         "a,$A,rejected,,trade_id was already accepted",
@@ -117,7 +132,7 @@ fn first_row_of_each_pair_wins_when_pairs_share_an_id() {
         "0,a,$A,$A,$B,$X,1,1\n0,a,DDDDDEFF,$C,DDDDDEFF,$X,1,1\n0,a,$C,$C,DDDDDEFF,$X,1,2\n\
          1000,a,$C,$C,DDDDDEFF,$X,1,1",
     );
-    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 2, settled: 1, pending: 1 });
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(1, 1, 0));
     let acks = fixture.read_rows("acks.csv");
     let statuses: Vec<_> = acks.iter().map(|ack| ack.split(',').nth(2).unwrap()).collect();
     assert_eq!(statuses, ["accepted", "accepted", "rejected", "duplicate"]);
@@ -155,12 +170,91 @@ fn batch_authorisation_is_drawn_before_the_standing_cap() {
 fn unfunded_trade_rolls_and_readmission_saves_the_other() {
     let fixture = Fixture::new();
     fixture.write_trades("0,small,$A,$A,$B,$X,1,10\n0,large,$A,$A,$B,$X,2,500");
-    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 2, settled: 1, pending: 1 });
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(1, 1, 0));
     assert_eq!(fixture.read_rows("outcomes.csv"), ["small,settled,1", "large,pending,"]);
     assert_eq!(fixture.read_rows("exclusions.csv"), ["1,$A,1,EUR,450", "2,$A,1,EUR,440"]);
     let expected = ["2,$A,EUR,-500", "2,$A,$X,2", "2,$B,EUR,500", "2,$B,$X,-2"];
     assert_eq!(fixture.read_rows("positions.csv")[4..], expected);
     assert_eq!(fixture.replay(false).unwrap().settled, 0);
+}
+
+#[test]
+fn matched_trade_waits_for_its_second_row() {
+    let fixture = Fixture::new();
+    let settings = "batch_interval_ms = 1000\ndrain_batches = 1\nagreements = \"matched\"";
+    fixture.write_file("scenario.toml", settings);
+    fixture.write_trades(
+        "0,prompt,$A,$A,$B,$X,1,1\n1,late,$A,$A,$B,$X,2,2\n2,never,$A,$A,$B,$X,4,4\n\
+         3,alone,$A,$A,$B,$X,8,8\n4,both,$A,$A,$B,$X,16,16\n5,both,$B,$A,$B,$X,16,16\n\
+         999,prompt,$B,$A,$B,$X,1,1\n2000,late,$B,$A,$B,$X,2,2",
+    );
+    // A submitter can cancel alone only before the match.
+    fixture.write_instructions("6,cancel,$A,alone\n6,cancel,$A,both");
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(3, 1, 1));
+    let expected = [
+        "prompt,settled,1",
+        "both,settled,1",
+        "alone,cancelled,2",
+        "late,settled,3",
+        "never,pending,",
+    ];
+    assert_eq!(fixture.read_rows("outcomes.csv"), expected);
+    assert_eq!(fixture.read_rows("acks.csv")[7], "late,$B,duplicate,1,");
+    // An unmatched trade counts only in the positions of the batch that accepted it.
+    let mut positions = fixture.read_rows("positions.csv");
+    positions.retain(|row| row.contains("$A,$X"));
+    assert_eq!(positions, ["1,$A,$X,31", "3,$A,$X,2"]);
+}
+
+#[test]
+fn instructions_apply_in_time_order_with_the_rows_of_their_id() {
+    let fixture = Fixture::new();
+    let rows = [
+        (10, "held", ""),
+        (10, "early", ""),
+        (10, "column", "true"),
+        (10, "both", ""),
+        (10, "one", ""),
+        (10, "withdrawn", ""),
+        (10, "stranger", "0"),
+        (10, "lifted", "yes"),
+        (10, "kept", "1"),
+    ];
+    let rows = rows.map(|(time_ms, id, hold)| format!("{time_ms},{id},$A,$A,$B,$X,1,1,{hold}"));
+    fixture.write_trades_with("hold", &rows.join("\n"));
+    fixture.write_instructions(
+        "0,hold,$B,early\n10,cancel,$A,withdrawn\n10,release,$A,kept\n11,hold,$B,held\n\
+         11,cancel,$A,both\n11,cancel,$B,both\n11,cancel,$B,one\n11,hold,$C,stranger\n\
+         11,release,$A,lifted\n1000,release,$A,held\n1000,release,$B,early\n1000,hold,$A,one\n\
+         2000,release,$B,held\n3000,release,$A,column",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(6, 1, 1));
+    let mut outcomes = fixture.read_rows("outcomes.csv");
+    outcomes.sort();
+    let expected = [
+        "both,cancelled,2",
+        "column,settled,4",
+        "early,settled,2",
+        "held,settled,3",
+        "kept,pending,",
+        "lifted,settled,1",
+        "one,settled,1",
+        "stranger,settled,1",
+    ];
+    assert_eq!(outcomes, expected);
+    assert!(fixture.read_rows("acks.csv")[5].starts_with("withdrawn,$A,rejected,,"));
+    assert_eq!(fixture.read_rows("batches.csv").len(), 5);
+}
+
+#[test]
+fn instruction_finds_its_members_trade_when_pairs_share_an_id() {
+    let fixture = Fixture::new();
+    fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,0\n$C,60\nDDDDDEFF,0");
+    fixture.write_balances("$A,EUR,9\n$B,$X,9\n$C,EUR,9\nDDDDDEFF,$X,9");
+    fixture.write_trades("0,a,$A,$A,$B,$X,1,1\n0,a,$C,$C,DDDDDEFF,$X,2,2");
+    fixture.write_instructions("1,hold,DDDDDEFF,a");
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(1, 1, 0));
+    assert_eq!(fixture.read_rows("transfers.csv"), ["1,EUR,$A,$B,1", "1,$X,$B,$A,1"]);
 }
 
 #[test]
@@ -175,7 +269,54 @@ fn net_positions_may_exceed_64_bits() {
 #[test]
 fn malformed_file_is_refused_with_its_name_line_and_cause() {
     type WriteDefect = fn(&Fixture);
-    let cases: [(WriteDefect, &str); 15] = [
+    let cases: [(WriteDefect, &str); 25] = [
+        (
+            |it| {
+                it.write_trades_with(
+                    "settlement_date",
+                    "0,a,$A,$A,$B,$X,1,1,\n0,b,$A,$A,$B,$X,1,1,2030-01-02",
+                )
+            },
+            "trades.csv, line 3: settlement_date \"2030-01-02\" is not supported",
+        ),
+        (
+            |it| it.write_trades_with("kind", "0,a,$A,$A,$B,$X,1,1,DVP\n0,b,$A,$A,$B,,,1,payment"),
+            "trades.csv, line 3: kind \"payment\" is not supported",
+        ),
+        (
+            |it| it.write_trades_with("after", "0,a,$A,$A,$B,$X,1,1,0\n0,b,ZZ,$A,$B,$X,1,1,a"),
+            "trades.csv, line 3: after \"a\" is not supported",
+        ),
+        (
+            |it| {
+                it.write_trades_with(
+                    "Allows Partial",
+                    "0,a,$A,$A,$B,$X,1,1,false\n0,b,$A,$A,$B,$X,1,1,TRUE",
+                )
+            },
+            "trades.csv, line 3: allows_partial \"TRUE\" is not supported",
+        ),
+        (
+            |it| it.write_trades_with("hold", "0,a,$A,$A,$B,$X,1,1,maybe"),
+            "trades.csv, line 2: hold \"maybe\" is not true or false",
+        ),
+        (
+            |it| it.write_instructions("0,split,$B,a"),
+            "events.csv, line 2: action \"split\" is not supported",
+        ),
+        (
+            |it| it.write_instructions("0,hold,$B,"),
+            "events.csv, line 2: trade_id \"\" does not have",
+        ),
+        (
+            |it| it.write_events("0,cancel,$B,,"),
+            "line 2: action \"cancel\" needs a column trade_id",
+        ),
+        (|it| it.write_events("0,hold,$B,,5"), "line 2: amount \"5\" is not empty or 0"),
+        (
+            |it| it.write_file("scenario.toml", "agreements = \"mutual\""),
+            "scenario.toml, line 1: unknown variant",
+        ),
         (
             |it| it.write_file("members.csv", "$C,\nmember,batch_cash_limit\n$A,60\n$B,0"),
             "members.csv, line 1: a data row precedes the header",
@@ -244,7 +385,7 @@ fn malformed_file_is_refused_with_its_name_line_and_cause() {
 fn results_never_overwrite_a_scenario() {
     let fixture = Fixture::new();
     let directory = fixture.0.path();
-    assert!(replay_scenario(directory, directory, true, &mut |_| {}).is_err());
+    assert!(replay_scenario(directory, directory, OPTIONS, &mut |_| {}).is_err());
     assert!(fixture.replay(true).is_ok());
 }
 
@@ -253,7 +394,7 @@ fn example_scenario_settles_after_the_dealer_resumes() {
     let (fixture, examples) =
         (Fixture::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
     let output_directory = fixture.get_output_directory();
-    replay_scenario(&examples.join("dealer-default"), &output_directory, true, &mut |_| {})
+    replay_scenario(&examples.join("dealer-default"), &output_directory, OPTIONS, &mut |_| {})
         .unwrap();
     let mut outcomes = fixture.read_rows("outcomes.csv");
     outcomes.sort();
@@ -335,7 +476,11 @@ fn mutated_scenario_is_replayed_or_refused_as_input() {
     for seed in 0..400 {
         let (fixture, mut rng) = (Fixture::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
         fixture.write_trades("0,T1,$A,$A,$B,$X,5,50\n1,T2,$B,$C,$B,$X,1,9\n");
-        fixture.write_events("0,authorise,$C,EUR,9\n1,deposit,$A,$X,3\n2,withdraw,$A,EUR,1\n");
+        fixture.write_file(
+            "events.csv",
+            "time_ms,action,member,asset,amount,trade_id\n0,authorise,$C,EUR,9,\n1,deposit,$A,$X,3,\n\
+             2,withdraw,$A,EUR,1,\n2,hold,$B,,,T2\n2,cancel,$A,,,T1\n",
+        );
         let path = fixture.0.path().join(FILES.choose(&mut rng).unwrap());
         let mut bytes = fs::read(&path).unwrap();
         let start = rng.random_range(0..bytes.len());
@@ -343,7 +488,9 @@ fn mutated_scenario_is_replayed_or_refused_as_input() {
         bytes.splice(start..end, INSERTIONS.choose(&mut rng).unwrap().iter().copied());
         fs::write(path, bytes).unwrap();
         match fixture.replay(true) {
-            Ok(totals) => assert_eq!(totals.accepted, totals.settled + totals.pending),
+            Ok(totals) => {
+                assert_eq!(totals.accepted, fixture.read_rows("outcomes.csv").len() as u64)
+            }
             Err(ReplayError::Input(_)) => error_count += 1,
             Err(error) => panic!("seed {seed}: {error:?}"),
         }
@@ -359,7 +506,7 @@ fn row_out_of_time_order_is_refused_at_the_start_of_a_parsed_block() {
     let fixture = Fixture::new();
     fixture.write_trades(&rows.join("\n"));
     let result =
-        replay_scenario(fixture.0.path(), &fixture.get_output_directory(), true, &mut |_| {});
+        replay_scenario(fixture.0.path(), &fixture.get_output_directory(), OPTIONS, &mut |_| {});
     let error = result.unwrap_err().to_string();
     assert!(error.contains("line 6: time_ms \"7\" is below the previous row's 8"), "{error}");
 }

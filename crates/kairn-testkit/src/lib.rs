@@ -12,6 +12,7 @@ mod driver;
 mod faults;
 mod files;
 pub mod floor;
+mod instruction_order;
 mod member;
 mod plan;
 mod ports;

@@ -14,7 +14,9 @@ use kairn_protocol::*;
 use kairn_scenario::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow};
 use serde::{Deserialize, Serialize};
 
-use crate::{DEALER, PlannedSubmission, Workload, WorkloadSpec};
+use crate::{
+    DEALER, PlannedSubmission, Workload, WorkloadSpec, instruction_order::InstructionOrder,
+};
 
 /// A generated workload ends exactly on a multiple of the batch interval. Its batches close this
 /// much later (at most a tenth of the interval), so that the last trades, which are still on their
@@ -51,6 +53,7 @@ pub struct RunPlan {
     pub(crate) scenario: Scenario,
     /// The network's parameters, with the batch interval divided by the speed.
     pub(crate) parameters: Parameters,
+    pub(crate) instruction_order: InstructionOrder,
     trades: TradeSource,
     last_trade_time_ms: Option<u64>,
 }
@@ -68,10 +71,11 @@ impl RunPlan {
                 by_submitter[trade.submitter.to_index()].push(trade);
             }
         }
+        let instruction_order = InstructionOrder::new(&scenario.instructions, &by_submitter);
         let by_submitter = by_submitter.into_iter().map(Arc::new).collect();
         let trades = TradeSource::Files { directory: directory.to_owned(), by_submitter };
         let parameters = scenario.build_parameters(is_readmission_enabled);
-        Ok(Self { scenario, parameters, trades, last_trade_time_ms })
+        Ok(Self { scenario, parameters, instruction_order, trades, last_trade_time_ms })
     }
 
     pub fn from_workload(plan: &WorkloadPlan) -> Result<Self> {
@@ -80,7 +84,8 @@ impl RunPlan {
         let parameters = scenario.build_parameters(plan.is_readmission_enabled);
         let duration_ms = plan.workload.get_load_period_us().end / 1000;
         let trades = TradeSource::Generated(workload);
-        Ok(Self { scenario, parameters, trades, last_trade_time_ms: Some(duration_ms - 1) })
+        let (instruction_order, last_trade_time_ms) = (Default::default(), Some(duration_ms - 1));
+        Ok(Self { scenario, parameters, instruction_order, trades, last_trade_time_ms })
     }
 
     /// Reads a `plan.toml`.

@@ -1,37 +1,41 @@
 //! Applies the planned steps to a ledger.
 
 use std::{
-    sync::{
-        Arc,
-        mpsc::{Receiver, SyncSender},
-    },
+    convert::Infallible,
+    sync::{Arc, Mutex, mpsc::Receiver},
     time::Instant,
 };
 
-use kairn_ledger::{Admission, Ledger, Reply, SettlementOptions, SignatureCheck, prepare_entry};
+use kairn_ledger::{
+    Admission, Ledger, Progress, Reply, SettlementOptions, SettlementOutput, SignatureCheck,
+    find_member_trade, prepare_entry,
+};
 use kairn_protocol::{
-    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, EventBuffer,
-    MemberId, Outcome, Principal, Receipt, TradeAck, decode, encode,
+    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, MemberId, Outcome,
+    Principal, Receipt, TradeAck, TradeAcks, decode, encode,
 };
 use rayon::prelude::*;
 
 use super::{
     ReplayError, ReplayProgress,
-    output::{AnsweredWindow, DecodedEvents, ResultMessage},
-    planner::{FundingAnswer, Step, build_unsigned},
-    send_to_stage,
-    set_up::{build_genesis, compute_close_time_ms, derive_key},
+    output::{AnsweredWindow, Output},
+    planner::{FundingAnswer, PlannedInstruction, Step, build_unsigned},
+    set_up::{TRADE_DATE, build_genesis, compute_close_time_ms, derive_key},
     trade_index::{IndexedEntry, TradeRecords},
     windows::Window,
 };
-use crate::{Scenario, jobs::Job};
+use crate::{Scenario, TradeTotals};
 
 pub(super) struct Executor<'a> {
     scenario: &'a Scenario,
     ledger: Ledger,
     records: TradeRecords,
-    ack_sender: SyncSender<Arc<AnsweredWindow>>,
-    result_sender: SyncSender<ResultMessage>,
+    /// The answers to the groups of the current window.
+    group_acks: Vec<TradeAcks>,
+    totals: TradeTotals,
+    output: Output,
+    /// If present, it is held during each close.
+    quiet_lock: Option<&'a Mutex<()>>,
 }
 
 fn expect_applied(operation: &'static str, outcome: Outcome) -> Result<(), ReplayError> {
@@ -45,15 +49,16 @@ impl<'a> Executor<'a> {
     pub(super) fn start(
         scenario: &'a Scenario,
         is_readmission_enabled: bool,
-        ack_sender: SyncSender<Arc<AnsweredWindow>>,
-        result_sender: SyncSender<ResultMessage>,
+        output: Output,
+        quiet_lock: Option<&'a Mutex<()>>,
     ) -> Result<Self, ReplayError> {
         let replica_key = derive_key("replica", "");
         let genesis = build_genesis(scenario, is_readmission_enabled, &replica_key);
         let options =
             SettlementOptions { is_parallel: true, skips_trade_events: true, ..Default::default() };
         let ledger = Ledger::new(&genesis, vec![replica_key], options)?;
-        Ok(Self { scenario, ledger, records: TradeRecords::default(), ack_sender, result_sender })
+        let (records, group_acks, totals) = Default::default();
+        Ok(Self { scenario, ledger, records, group_acks, totals, output, quiet_lock })
     }
 
     pub(super) fn get_admission(&self) -> &Admission {
@@ -64,7 +69,7 @@ impl<'a> Executor<'a> {
         mut self,
         steps: Receiver<Step<IndexedEntry>>,
         on_progress: &mut dyn FnMut(ReplayProgress),
-    ) -> Result<(), ReplayError> {
+    ) -> Result<TradeTotals, ReplayError> {
         let mut progress = ReplayProgress::default();
         for step in steps {
             match step {
@@ -74,10 +79,13 @@ impl<'a> Executor<'a> {
                 )?,
                 // The ledger may refuse a withdrawal or a deposit, and the run goes on.
                 Step::Events(entry) => drop(self.apply_indexed(entry)?),
+                Step::Instructions(instructions) => self.apply_instructions(&instructions)?,
                 Step::Trades { entry, window } => {
-                    progress.byte_offset = window.end_byte_offset;
-                    progress.row_count += window.rows.len() as u64;
-                    progress.rejected_count += self.apply_trades(entry, window)?;
+                    self.apply_trades(entry)?;
+                    if let Some(window) = window {
+                        progress.row_count += window.rows.len() as u64;
+                        progress.rejected_count += self.publish_window(window)?;
+                    }
                 }
                 Step::Close { batch_id, answers } => {
                     self.settle_batch(batch_id, &answers)?;
@@ -86,24 +94,49 @@ impl<'a> Executor<'a> {
             }
             on_progress(progress);
         }
+        Ok(self.totals)
+    }
+
+    /// The ledger may reject an instruction, such as one for a settled trade, and the run goes on.
+    fn apply_instructions(
+        &mut self,
+        instructions: &[PlannedInstruction],
+    ) -> Result<(), ReplayError> {
+        let commands =
+            instructions.iter().map(|PlannedInstruction { scheduled, sequence, slot }| {
+                let (member, id_key) = (scheduled.member, scheduled.trade_id.compute_key());
+                let Ok(record) = find_member_trade(member, TRADE_DATE, id_key, |date, key| {
+                    Ok::<_, Infallible>(match key == id_key {
+                        true => self.records.find_record(*slot),
+                        false => self.ledger.find_record(date, key),
+                    })
+                });
+                let command = scheduled.to_command(TRADE_DATE, record.map(|record| record.number));
+                build_unsigned(Principal::Member(member), *sequence, encode(&command))
+            });
+        self.apply_entry(Entry::Commands(commands.collect())).map(drop)
+    }
+
+    fn apply_trades(&mut self, entry: IndexedEntry) -> Result<(), ReplayError> {
+        for reply in self.apply_indexed(entry)? {
+            match reply.outcome {
+                Outcome::Applied(Receipt::Trades(acks)) => self.group_acks.push(acks),
+                outcome => {
+                    return Err(ReplayError::NotApplied { operation: "a trade group", outcome });
+                }
+            }
+        }
         Ok(())
     }
 
     /// Returns the number of rejected rows.
-    fn apply_trades(&mut self, entry: IndexedEntry, window: Window) -> Result<u64, ReplayError> {
-        let replies = self.apply_indexed(entry)?;
-        let group_acks = replies.into_iter().map(|reply| match reply.outcome {
-            Outcome::Applied(Receipt::Trades(acks)) => Ok(acks),
-            outcome => Err(ReplayError::NotApplied { operation: "a trade group", outcome }),
-        });
-        let group_acks = group_acks.collect::<Result<Vec<_>, _>>()?;
+    fn publish_window(&mut self, window: Window) -> Result<u64, ReplayError> {
+        let group_acks = std::mem::take(&mut self.group_acks);
         let exceptions = group_acks.iter().flat_map(|acks| &acks.exceptions);
         let rejected_count =
             exceptions.filter(|(_, ack)| matches!(ack, TradeAck::Rejected(_))).count()
                 + (window.rows.len() - window.log_order.len());
-        let answered = Arc::new(AnsweredWindow { window, group_acks });
-        send_to_stage(&self.result_sender, ResultMessage::Trades(Arc::clone(&answered)))?;
-        send_to_stage(&self.ack_sender, answered)?;
+        self.output.send_window(Arc::new(AnsweredWindow { window, group_acks }))?;
         Ok(rejected_count as u64)
     }
 
@@ -124,26 +157,46 @@ impl<'a> Executor<'a> {
             });
             build_unsigned(Principal::Member(*member), *sequence, encode(&command))
         });
-        for reply in self.apply_entry(Entry::Commands(authorisations.collect()), &mut |_| {})? {
+        for reply in self.apply_entry(Entry::Commands(authorisations.collect()))?.replies {
             expect_applied("a batch authorisation", reply.outcome)?;
         }
+        let (settle, mut timings) = self.close_funding(batch_id)?;
+        let Some(Progress::Settled { report, .. }) = self.apply_entry(settle)?.progress else {
+            unreachable!("the ledger settles the batch that it has closed")
+        };
+        timings.finality_ms = start.elapsed().as_millis() as u64;
+        let (totals, counts) = (self.totals, report.counts);
+        self.totals = TradeTotals::new(
+            totals.settled + counts.settled_count,
+            counts.backlog_count,
+            totals.cancelled + counts.cancelled_count,
+        );
+        self.output.send_batch(batch_id, &counts, timings)
+    }
 
-        let mut timings = BatchTimings::default();
+    /// Returns the signed `Settle` entry, and the times that it took. Unlike a replica, the ledger
+    /// has prepared none of that work while it waited for the members.
+    fn close_funding(&mut self, batch_id: BatchId) -> Result<(Entry, BatchTimings), ReplayError> {
+        let guard = self.quiet_lock.map(Mutex::lock);
+        let (start, mut timings) = (Instant::now(), BatchTimings::default());
         let mut running_step = (None, start);
-        self.apply_entry(Entry::CloseFunding { batch_id }, &mut |next_step| {
+        let entry = Entry::CloseFunding { batch_id };
+        let entry = prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip);
+        self.ledger.apply_prepared(entry, &mut |next_step| {
             let (step, step_start) =
                 std::mem::replace(&mut running_step, (next_step, Instant::now()));
             let elapsed_us = step_start.elapsed().as_micros() as u64;
             match step {
-                Some(kairn_ledger::Step::Exclusion) => timings.exclusion_us = elapsed_us,
-                Some(kairn_ledger::Step::Readmission) => timings.readmission_us = elapsed_us,
+                Some(kairn_ledger::Step::Exclusion) => timings.exclusion_us += elapsed_us,
+                Some(kairn_ledger::Step::Readmission) => timings.readmission_us += elapsed_us,
                 None => {}
             }
         })?;
         let settle = self.ledger.build_settle_entry().expect("funding has closed");
-        self.apply_entry(settle, &mut |_| {})?;
-        timings.finality_ms = start.elapsed().as_millis() as u64;
-        send_to_stage(&self.result_sender, ResultMessage::Timings(batch_id, timings))
+        timings.close_funding_us = start.elapsed().as_micros() as u64;
+        drop(guard);
+        self.publish_events()?;
+        Ok((settle, timings))
     }
 
     /// Returns each member's call digest.
@@ -159,15 +212,11 @@ impl<'a> Executor<'a> {
         Ok(digests.collect())
     }
 
-    fn apply_entry(
-        &mut self,
-        entry: Entry,
-        on_step: &mut dyn FnMut(Option<kairn_ledger::Step>),
-    ) -> Result<Vec<Reply>, ReplayError> {
+    fn apply_entry(&mut self, entry: Entry) -> Result<SettlementOutput, ReplayError> {
         let entry = prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip);
-        let output = self.ledger.apply_prepared(entry, on_step)?;
+        let output = self.ledger.apply_prepared(entry, &mut |_| {})?;
         self.publish_events()?;
-        Ok(output.replies)
+        Ok(output)
     }
 
     fn apply_indexed(&mut self, indexed: IndexedEntry) -> Result<Vec<Reply>, ReplayError> {
@@ -181,15 +230,6 @@ impl<'a> Executor<'a> {
 
     /// Hands the events of the last entry to the stage that writes the results.
     fn publish_events(&self) -> Result<(), ReplayError> {
-        let events = self.ledger.events().clone();
-        if events.is_empty() {
-            return Ok(());
-        }
-        let decoded = Job::spawn(move || decode_events(&events));
-        send_to_stage(&self.result_sender, ResultMessage::Events(self.ledger.log_index(), decoded))
+        self.output.send_events(self.ledger.log_index(), self.ledger.events())
     }
-}
-
-fn decode_events(events: &EventBuffer) -> DecodedEvents {
-    events.iter().map(|(stream, event)| Ok((stream, decode(event)?))).collect()
 }

@@ -1,15 +1,69 @@
 //! The two stages of a replay that write result files.
 
-use std::sync::{Arc, mpsc::Receiver};
+use std::sync::{
+    Arc,
+    mpsc::{Receiver, SyncSender},
+};
 
 use kairn_protocol::{
-    BatchId, BatchTimings, DecodeError, Event, LogIndex, StreamId, TradeAck, TradeAcks,
+    BatchCounts, BatchId, BatchTimings, DecodeError, Event, EventBuffer, LogIndex, StreamId,
+    TradeAck, TradeAcks, decode,
 };
 
-use super::windows::Window;
+use super::{ReplayError, send_to_stage, windows::Window};
 use crate::{
     AckWriter, CollectError, OutputError, ResultCollector, TradeRecordRow, TradeTotals, jobs::Job,
+    results::BatchTable,
 };
+
+/// Where the ledger's thread sends its results.
+pub(super) enum Output {
+    /// To [`write_acks`] and [`write_results`].
+    AllFiles {
+        acks: SyncSender<Arc<AnsweredWindow>>,
+        results: SyncSender<ResultMessage>,
+    },
+    BatchesOnly(BatchTable),
+}
+
+impl Output {
+    pub(super) fn send_window(&self, window: Arc<AnsweredWindow>) -> Result<(), ReplayError> {
+        let Self::AllFiles { acks, results } = self else { return Ok(()) };
+        send_to_stage(results, ResultMessage::Trades(Arc::clone(&window)))?;
+        send_to_stage(acks, window)
+    }
+
+    pub(super) fn send_events(
+        &self,
+        log_index: LogIndex,
+        events: &EventBuffer,
+    ) -> Result<(), ReplayError> {
+        let (Self::AllFiles { results, .. }, false) = (self, events.is_empty()) else {
+            return Ok(());
+        };
+        let events = events.clone();
+        let decode_events =
+            move || events.iter().map(|(stream, event)| Ok((stream, decode(event)?))).collect();
+        send_to_stage(results, ResultMessage::Events(log_index, Job::spawn(decode_events)))
+    }
+
+    pub(super) fn send_batch(
+        &mut self,
+        batch_id: BatchId,
+        counts: &BatchCounts,
+        timings: BatchTimings,
+    ) -> Result<(), ReplayError> {
+        match self {
+            Self::AllFiles { results, .. } => {
+                send_to_stage(results, ResultMessage::Timings(batch_id, timings))
+            }
+            Self::BatchesOnly(table) => {
+                table.write_batch(batch_id, counts, &timings)?;
+                Ok(table.flush()?)
+            }
+        }
+    }
+}
 
 pub(super) struct AnsweredWindow {
     pub(super) window: Window,
@@ -31,7 +85,7 @@ impl AnsweredWindow {
     }
 }
 
-pub(super) type DecodedEvents = Result<Vec<(StreamId, Event)>, DecodeError>;
+type DecodedEvents = Result<Vec<(StreamId, Event)>, DecodeError>;
 
 pub(super) enum ResultMessage {
     Trades(Arc<AnsweredWindow>),

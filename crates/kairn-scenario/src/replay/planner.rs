@@ -1,12 +1,10 @@
 //! Merges trades, events and batch closes into the steps of the log.
 //!
-//! A batch's events are logged before its trades. That is equivalent to time order, because
-//! admitting a trade neither reads nor changes an account.
+//! Within a batch, events and trades are not logged in time order. That changes no result, because
+//! admitting or instructing a trade neither reads nor changes an account.
 
 use std::{
     collections::BTreeMap,
-    iter::Peekable,
-    slice,
     sync::{
         Arc,
         mpsc::{Receiver, SyncSender},
@@ -19,20 +17,20 @@ use kairn_protocol::{BatchId, Entry, MemberId, Principal, Signature, SignedComma
 use super::{
     ReplayError, send_to_stage,
     set_up::iter_set_up_commands,
-    windows::{PackedWindow, Window, WindowMessage},
+    windows::{BatchPart, Phase, Window, WindowMessage},
 };
-use crate::{Action, Scenario, ScenarioEvent, jobs::Job};
-
-const MAX_ENTRY_EVENTS: usize = 4096;
+use crate::{Action, Scenario, ScenarioEvent, ScheduledInstruction, jobs::Job};
 
 /// `E` is a log entry, in the form that it has at one stage of the pipeline.
 pub(super) enum Step<E> {
     /// One command that must apply.
     SetUp(E),
     Events(E),
+    Instructions(Vec<PlannedInstruction>),
     Trades {
         entry: E,
-        window: Window,
+        /// Present in the window's last entry.
+        window: Option<Window>,
     },
     Close {
         batch_id: BatchId,
@@ -45,10 +43,19 @@ impl<E> Step<E> {
         match self {
             Self::SetUp(entry) => Step::SetUp(convert(entry)),
             Self::Events(entry) => Step::Events(convert(entry)),
+            Self::Instructions(instructions) => Step::Instructions(instructions),
             Self::Trades { entry, window } => Step::Trades { entry: convert(entry), window },
             Self::Close { batch_id, answers } => Step::Close { batch_id, answers },
         }
     }
+}
+
+/// Its command depends on the trade's number, which is known only after the earlier steps.
+pub(super) struct PlannedInstruction {
+    pub(super) scheduled: ScheduledInstruction,
+    pub(super) sequence: u64,
+    /// Of the trade id. The stage that assigns the slots sets it.
+    pub(super) slot: usize,
 }
 
 /// A batch authorisation, but for the call digest, which is known only after the freeze.
@@ -62,7 +69,6 @@ pub(super) struct Planner<'a> {
     scenario: &'a Scenario,
     directory: Arc<Directory>,
     next_sequences: BTreeMap<Principal, u64>,
-    events: Peekable<slice::Iter<'a, ScenarioEvent>>,
     has_stopped_funding: Vec<bool>,
     collecting_batch: BatchId,
     sender: SyncSender<Step<Job<PreparedEntry>>>,
@@ -83,7 +89,6 @@ impl<'a> Planner<'a> {
             scenario,
             directory: Arc::clone(admission.directory()),
             next_sequences: BTreeMap::new(),
-            events: scenario.events.iter().peekable(),
             has_stopped_funding: vec![false; scenario.members.len()],
             collecting_batch: BatchId::FIRST,
             sender,
@@ -95,39 +100,33 @@ impl<'a> Planner<'a> {
             let command = build_unsigned(signer, self.take_sequence(signer), encode(&command));
             send_to_stage(&self.sender, Step::SetUp(self.start_preparing(vec![command])))?;
         }
-        let mut last_trade_time_ms = None;
-        for window in windows {
-            let packed = window?.wait_for_result();
-            last_trade_time_ms = packed.0.rows.last().map(|row| row.get_time_us() / 1000);
-            self.advance_to_batch(packed.0.batch_id)?;
-            self.plan_trades(packed)?;
+        for message in windows {
+            let (batch_id, part) = message?;
+            self.advance_to_batch(batch_id)?;
+            match part {
+                BatchPart::Events(events) => self.plan_events(&events)?,
+                BatchPart::Trades(job) => self.plan_trades(job.wait_for_result())?,
+            }
         }
-        self.advance_to_batch(self.scenario.compute_last_batch(last_trade_time_ms).next())
+        let drain_batches = self.scenario.settings.drain_batches;
+        self.advance_to_batch(BatchId(self.collecting_batch.0.saturating_add(drain_batches)).next())
     }
 
-    /// Closes every batch before `batch_id`, and plans the events up to the end of `batch_id`.
+    /// Closes every batch before `batch_id`.
     fn advance_to_batch(&mut self, batch_id: BatchId) -> Result<(), ReplayError> {
-        self.plan_events()?;
         while self.collecting_batch < batch_id {
             self.plan_close()?;
-            self.plan_events()?;
         }
         Ok(())
     }
 
-    fn plan_events(&mut self) -> Result<(), ReplayError> {
-        let (scenario, batch_id) = (self.scenario, self.collecting_batch);
+    fn plan_events(&mut self, events: &[ScenarioEvent]) -> Result<(), ReplayError> {
         let mut commands = Vec::new();
-        while let Some(event) =
-            self.events.next_if(|event| scenario.compute_batch_id(event.time_ms) == batch_id)
-        {
+        for event in events {
             match event.to_command() {
                 Some((signer, command)) => {
-                    commands.push(build_unsigned(
-                        signer,
-                        self.take_sequence(signer),
-                        encode(&command),
-                    ));
+                    let sequence = self.take_sequence(signer);
+                    commands.push(build_unsigned(signer, sequence, encode(&command)));
                 }
                 None => {
                     self.has_stopped_funding[event.member.to_index()] =
@@ -135,9 +134,7 @@ impl<'a> Planner<'a> {
                 }
             }
         }
-        commands.chunks(MAX_ENTRY_EVENTS).try_for_each(|commands| {
-            send_to_stage(&self.sender, Step::Events(self.start_preparing(commands.to_vec())))
-        })
+        send_to_stage(&self.sender, Step::Events(self.start_preparing(commands)))
     }
 
     fn plan_close(&mut self) -> Result<(), ReplayError> {
@@ -155,14 +152,27 @@ impl<'a> Planner<'a> {
         send_to_stage(&self.sender, Step::Close { batch_id, answers })
     }
 
-    fn plan_trades(&mut self, (window, payloads): PackedWindow) -> Result<(), ReplayError> {
-        let groups = payloads.into_iter().map(|(submitter, payload)| {
-            let signer = Principal::Member(submitter);
-            build_unsigned(signer, self.take_sequence(signer), payload)
-        });
-        let groups = groups.collect();
-        let entry = self.start_preparing(groups);
-        send_to_stage(&self.sender, Step::Trades { entry, window })
+    fn plan_trades(&mut self, (window, phases): (Window, Vec<Phase>)) -> Result<(), ReplayError> {
+        let (mut window, phase_count) = (Some(window), phases.len());
+        for (number, Phase { instructions, groups }) in (1..).zip(phases) {
+            if !instructions.is_empty() {
+                let planned = instructions.into_iter().map(|scheduled| {
+                    let sequence = self.take_sequence(Principal::Member(scheduled.member));
+                    PlannedInstruction { scheduled, sequence, slot: 0 }
+                });
+                let step = Step::Instructions(planned.collect());
+                send_to_stage(&self.sender, step)?;
+            }
+            let groups = groups.into_iter().map(|(submitter, payload)| {
+                let signer = Principal::Member(submitter);
+                build_unsigned(signer, self.take_sequence(signer), payload)
+            });
+            let groups = groups.collect();
+            let (entry, window) =
+                (self.start_preparing(groups), window.take_if(|_| number == phase_count));
+            send_to_stage(&self.sender, Step::Trades { entry, window })?;
+        }
+        Ok(())
     }
 
     fn take_sequence(&mut self, signer: Principal) -> u64 {

@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use kairn_ledger::PreparedEntry;
 use kairn_protocol::{TradeDate, TradeKey, TradeRecord};
 
-use super::{ReplayError, planner::Step, send_to_stage};
+use super::{ReplayError, planner::Step, send_to_stage, set_up::TRADE_DATE};
 use crate::jobs::Job;
 
 /// Growth copies one table at a time, and reuses the memory that the last one left.
@@ -37,7 +37,13 @@ pub(super) fn assign_slots(
         slot_count += usize::from(slot == slot_count);
         slot
     };
-    steps.into_iter().try_for_each(|step| {
+    steps.into_iter().try_for_each(|mut step| {
+        if let Step::Instructions(instructions) = &mut step {
+            for instruction in instructions {
+                let key = instruction.scheduled.trade_id.compute_key();
+                instruction.slot = assign_slot(&(TRADE_DATE, key));
+            }
+        }
         let step = step.map_entry(|job| {
             let entry = job.wait_for_result();
             IndexedEntry { slots: entry.lookups().iter().map(&mut assign_slot).collect(), entry }
@@ -51,8 +57,12 @@ pub(super) fn assign_slots(
 pub(super) struct TradeRecords(Vec<Option<TradeRecord>>);
 
 impl TradeRecords {
+    pub(super) fn find_record(&self, slot: usize) -> Option<TradeRecord> {
+        self.0.get(slot).copied().flatten()
+    }
+
     pub(super) fn find_records(&self, slots: &[usize]) -> Vec<Option<TradeRecord>> {
-        slots.iter().map(|slot| self.0.get(*slot).copied().flatten()).collect()
+        slots.iter().map(|slot| self.find_record(*slot)).collect()
     }
 
     /// `keys` and `slots` describe the lookups of the entry that added `records`.

@@ -1,87 +1,164 @@
-//! Cuts the rows of `trades.csv` into windows, and packs each into the groups of one log entry.
+//! Cuts a scenario's rows into windows, and packs each into the commands of a few log entries.
 
-use std::{collections::BTreeMap, sync::mpsc::SyncSender};
+use std::sync::{Mutex, mpsc::SyncSender};
 
 use hashbrown::HashMap;
 use kairn_protocol::{BatchId, Command, MemberId, TradeGroup, encode, limits::MAX_GROUP_TRADES};
 
 use super::{ReplayError, send_to_stage, set_up::TRADE_DATE};
-use crate::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow, jobs::Job};
+use crate::{
+    InputError, Scenario, ScenarioEvent, ScenarioRow, ScheduledInstruction, ScheduledTrade,
+    TradeRecordRow, jobs::Job,
+};
 
 /// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
 const MAX_WINDOW_ROWS: usize = 16_384;
+const MAX_ENTRY_EVENTS: usize = 4096;
+const ROWS_PER_PAUSE: u64 = 1024;
 
-/// Consecutive rows of `trades.csv` that are in one batch. There is at least one.
+/// Consecutive rows of `trades.csv` that are in one batch.
 pub(super) struct Window {
-    pub(super) batch_id: BatchId,
     pub(super) rows: Vec<TradeRecordRow>,
     /// The indexes of the valid rows, in log order.
     pub(super) log_order: Vec<u32>,
-    pub(super) end_byte_offset: u64,
 }
 
-/// A window, and the submitter and encoded command of each of its groups, in log order.
-pub(super) type PackedWindow = (Window, Vec<(MemberId, Vec<u8>)>);
-pub(super) type WindowMessage = Result<Job<PackedWindow>, InputError>;
+/// Two log entries. An instruction needs the number of an earlier row's trade, so it is in a later phase.
+#[derive(Default)]
+pub(super) struct Phase {
+    pub(super) instructions: Vec<ScheduledInstruction>,
+    /// The submitter and encoded command of each group that follows `instructions`, in log order.
+    pub(super) groups: Vec<(MemberId, Vec<u8>)>,
+}
 
-pub(super) fn read_windows(
-    mut reader: TradeReader,
-    scenario: &Scenario,
-    sender: &SyncSender<WindowMessage>,
-) -> Result<(), ReplayError> {
-    let member_count = scenario.members.len();
-    let send_window = |batch_id, rows: Vec<_>, end_byte_offset| {
-        if rows.is_empty() {
+pub(super) enum BatchPart {
+    Events(Vec<ScenarioEvent>),
+    /// It has at least one phase.
+    Trades(Job<(Window, Vec<Phase>)>),
+}
+
+pub(super) type WindowMessage = Result<(BatchId, BatchPart), InputError>;
+
+/// The rows of the collecting batch that are not yet sent.
+struct Collector<'a> {
+    sender: &'a SyncSender<WindowMessage>,
+    batch_id: BatchId,
+    rows: Vec<TradeRecordRow>,
+    /// Each with the number of `rows` that precede it.
+    instructions: Vec<(usize, ScheduledInstruction)>,
+    events: Vec<ScenarioEvent>,
+}
+
+impl Collector<'_> {
+    fn send_window(&mut self) -> Result<(), ReplayError> {
+        if self.rows.is_empty() && self.instructions.is_empty() {
             return Ok(());
         }
+        let next_rows = Vec::with_capacity(self.rows.len());
+        let rows = std::mem::replace(&mut self.rows, next_rows);
+        let instructions = std::mem::take(&mut self.instructions);
         let pack = move || {
-            let (log_order, groups) = pack_groups(&rows, member_count);
-            (Window { batch_id, rows, log_order, end_byte_offset }, groups)
+            let (log_order, phases) = pack_phases(&rows, instructions);
+            (Window { rows, log_order }, phases)
         };
-        send_to_stage(sender, Ok(Job::spawn(pack)))
-    };
-    let (mut batch_id, mut rows) = (BatchId::FIRST, Vec::new());
-    while let Some(row) = reader.next() {
-        let row = match row {
-            Ok(row) => row,
-            Err(error) => return send_to_stage(sender, Err(error)),
-        };
-        let row_batch_id = scenario.compute_batch_id(row.get_time_us() / 1000);
-        if row_batch_id != batch_id || rows.len() == MAX_WINDOW_ROWS {
-            let next_rows = Vec::with_capacity(rows.len());
-            let window_rows = std::mem::replace(&mut rows, next_rows);
-            send_window(batch_id, window_rows, reader.get_byte_offset())?;
-            batch_id = row_batch_id;
-        }
-        rows.push(row);
+        send_to_stage(self.sender, Ok((self.batch_id, BatchPart::Trades(Job::spawn(pack)))))
     }
-    send_window(batch_id, rows, reader.get_byte_offset())
+
+    fn send_events(&mut self) -> Result<(), ReplayError> {
+        if self.events.is_empty() {
+            return Ok(());
+        }
+        let events = BatchPart::Events(std::mem::take(&mut self.events));
+        send_to_stage(self.sender, Ok((self.batch_id, events)))
+    }
 }
 
-/// Groups the rows by submitter. Each repeat of a trade id of the window goes into a later round
-/// of groups, so that the rows with one id keep the order of the file.
-fn pack_groups(
-    rows: &[TradeRecordRow],
-    member_count: usize,
-) -> (Vec<u32>, Vec<(MemberId, Vec<u8>)>) {
-    let mut buckets: Vec<Vec<(u32, &ScheduledTrade)>> = vec![Vec::new(); member_count];
-    let mut repeats = BTreeMap::<_, Vec<_>>::new();
-    let mut occurrence_counts = HashMap::<_, u32>::with_capacity(rows.len());
-    for (row_index, row) in (0..).zip(rows) {
-        if let TradeRecordRow::Valid(trade) = row {
-            let count = occurrence_counts.entry(trade.trade_id.as_bytes()).or_default();
-            *count += 1;
-            let bucket = match *count {
-                1 => &mut buckets[trade.submitter.to_index()],
-                round => repeats.entry((round, trade.submitter)).or_default(),
-            };
-            bucket.push((row_index, trade));
+/// Pauses within [`ROWS_PER_PAUSE`] rows while another thread holds `quiet_lock`.
+pub(super) fn read_windows(
+    mut rows: impl Iterator<Item = Result<ScenarioRow, InputError>>,
+    scenario: &Scenario,
+    sender: &SyncSender<WindowMessage>,
+    quiet_lock: &Mutex<()>,
+) -> Result<(), ReplayError> {
+    let (batch_id, (window_rows, instructions, events)) = (BatchId::FIRST, Default::default());
+    let mut collector = Collector { sender, batch_id, rows: window_rows, instructions, events };
+    for row_count in 0u64.. {
+        if row_count.is_multiple_of(ROWS_PER_PAUSE) {
+            drop(quiet_lock.lock());
+        }
+        let row = match rows.next() {
+            Some(Ok(row)) => row,
+            Some(Err(error)) => return send_to_stage(sender, Err(error)),
+            None => break,
+        };
+        let batch_id = scenario.compute_batch_id(row.get_time_ms());
+        if batch_id != collector.batch_id {
+            collector.send_events()?;
+            collector.send_window()?;
+            collector.batch_id = batch_id;
+        }
+        match row {
+            ScenarioRow::Event(event) => collector.events.push(event),
+            ScenarioRow::Instruction(it) => collector.instructions.push((collector.rows.len(), it)),
+            ScenarioRow::Trade(row) => {
+                if let TradeRecordRow::Valid(trade) = &row
+                    && let Some(hold) = trade.to_hold()
+                {
+                    collector.instructions.push((collector.rows.len(), hold));
+                }
+                collector.rows.push(row);
+            }
+        }
+        if collector.rows.len().max(collector.instructions.len()) >= MAX_WINDOW_ROWS {
+            collector.send_window()?;
+        }
+        if collector.events.len() == MAX_ENTRY_EVENTS {
+            collector.send_events()?;
         }
     }
-    buckets.extend(repeats.into_values());
-    let groups = buckets.iter().flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)).map(|rows| {
-        let trades = rows.iter().map(|(_, trade)| (trade.trade_id.as_bytes(), trade.terms));
-        (rows[0].1.submitter, encode(&Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades))))
-    });
-    (buckets.iter().flatten().map(|(row_index, _)| *row_index).collect(), groups.collect())
+    collector.send_events()?;
+    collector.send_window()
+}
+
+/// Groups the rows by submitter, and keeps the order of the file among all that has one trade id:
+/// each repeat of an id goes into a later round of groups, and an instruction that follows a row
+/// into a later phase.
+fn pack_phases(
+    rows: &[TradeRecordRow],
+    instructions: Vec<(usize, ScheduledInstruction)>,
+) -> (Vec<u32>, Vec<Phase>) {
+    let mut phases = vec![Phase::default()];
+    // By trade id: its phase, and its number of rows in that phase.
+    let mut positions = HashMap::<&[u8], (u16, u16)>::with_capacity(rows.len());
+    // The phase, round, submitter and index of each valid row, in 16 bits each.
+    let mut keys = Vec::<u64>::with_capacity(rows.len());
+    let mut instructions = instructions.iter().peekable();
+    for row_index in 0..=rows.len() {
+        while let Some((_, instruction)) = instructions.next_if(|it| it.0 == row_index) {
+            let (phase, round) = positions.entry(instruction.trade_id.as_bytes()).or_default();
+            *phase += u16::from(std::mem::take(round) > 0);
+            phases.resize_with(phases.len().max(usize::from(*phase) + 1), Phase::default);
+            phases[usize::from(*phase)].instructions.push(*instruction);
+        }
+        if let Some(TradeRecordRow::Valid(trade)) = rows.get(row_index) {
+            let (phase, round) = positions.entry(trade.trade_id.as_bytes()).or_default();
+            *round += 1;
+            let fields = [*phase, *round, trade.submitter.0, row_index as u16];
+            keys.push(fields.into_iter().fold(0, |key, field| key << 16 | u64::from(field)));
+        }
+    }
+    keys.sort_unstable();
+    let get_trade = |key: &u64| -> &ScheduledTrade {
+        let TradeRecordRow::Valid(trade) = &rows[usize::from(*key as u16)] else {
+            unreachable!("only a valid row has a key")
+        };
+        trade
+    };
+    let buckets = keys.chunk_by(|left, right| left >> 16 == right >> 16);
+    for group in buckets.flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)) {
+        let trades = group.iter().map(get_trade).map(|it| (it.trade_id.as_bytes(), it.terms));
+        let command = encode(&Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades)));
+        phases[(group[0] >> 48) as usize].groups.push((get_trade(&group[0]).submitter, command));
+    }
+    (keys.iter().map(|key| u32::from(*key as u16)).collect(), phases)
 }

@@ -10,7 +10,7 @@ use kairn_protocol::{
 use rayon::prelude::*;
 
 use super::{
-    OutputError, TableWriter, TradeTotals,
+    BatchTable, OutputError, TableWriter, TradeTotals,
     account_events::AccountEventWriter,
     balances::Balances,
     batch_rows::{write_exclusions, write_positions, write_transfers},
@@ -20,11 +20,6 @@ use super::{
     prepare_output_directory,
 };
 use crate::Scenario;
-
-const BATCHES_HEADER: &str = "batch_id,trade_count,edge_count,leg_count,settled_count,\
-    rolled_count,transfer_count,excluded_count,exclusion_rounds,exclusion_edge_visits,\
-    exclusion_leg_visits,readmission_trade_visits,exclusion_us,readmission_us,finality_ms,\
-    retried_count,transfer_lower_bound,backlog_count,value,settled_value";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CollectError {
@@ -66,7 +61,7 @@ pub struct ResultCollector {
     positions_table: TableWriter,
     transfers_table: TableWriter,
     exclusions_table: TableWriter,
-    batches_table: TableWriter,
+    batches_table: BatchTable,
     balances_table: TableWriter,
 }
 
@@ -94,7 +89,7 @@ impl ResultCollector {
                 "exclusions.csv",
                 "batch_id,member,round,asset,shortfall",
             )?,
-            batches_table: create_table("batches.csv", BATCHES_HEADER)?,
+            batches_table: BatchTable::create(output_directory)?,
             balances_table: create_table("balances.csv", "member,asset,amount")?,
         })
     }
@@ -164,7 +159,6 @@ impl ResultCollector {
         self.positions_table.finish()?;
         self.transfers_table.finish()?;
         self.exclusions_table.finish()?;
-        self.batches_table.finish()?;
         self.balances_table.finish()?;
         Ok(self.outcomes.finish()?)
     }
@@ -241,33 +235,10 @@ impl ResultCollector {
     }
 
     fn write_batch_counts(&mut self) -> Result<(), OutputError> {
-        for (batch, counts) in (1..).zip(&self.counts) {
-            let timings = self.timings.get(&BatchId(batch)).copied().unwrap_or_default();
-            for field in [
-                batch,
-                counts.trade_count,
-                counts.edge_count,
-                counts.leg_count,
-                counts.settled_count,
-                counts.rolled_count,
-                counts.transfer_count,
-                counts.excluded_count,
-                counts.exclusion_rounds,
-                counts.exclusion_edge_visits,
-                counts.exclusion_leg_visits,
-                counts.readmission_trade_visits,
-                timings.exclusion_us,
-                timings.readmission_us,
-                timings.finality_ms,
-                counts.retried_count,
-                counts.transfer_lower_bound,
-                counts.backlog_count,
-            ] {
-                self.batches_table.push_integer(field);
-            }
-            let row = self.batches_table.push_integer(counts.value);
-            row.push_integer(counts.settled_value).end_row()?;
+        for (batch_id, counts) in (1..).map(BatchId).zip(&self.counts) {
+            let timings = self.timings.get(&batch_id).copied().unwrap_or_default();
+            self.batches_table.write_batch(batch_id, counts, &timings)?;
         }
-        Ok(())
+        self.batches_table.flush()
     }
 }

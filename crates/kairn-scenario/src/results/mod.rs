@@ -4,6 +4,7 @@ mod account_events;
 mod acks;
 mod balances;
 mod batch_rows;
+mod batch_table;
 mod carried;
 mod collector;
 mod names;
@@ -13,12 +14,14 @@ mod writer;
 use std::{io, path::Path};
 
 pub use acks::AckWriter;
+pub(crate) use batch_table::BatchTable;
 pub use collector::{CollectError, ResultCollector};
 use kairn_protocol::{BatchView, ReplicaId};
+pub(crate) use names::Names;
 pub use outcomes::TradeTotals;
 use serde::Serialize;
 pub use writer::OutputError;
-use writer::TableWriter;
+pub(crate) use writer::TableWriter;
 
 const REPORT_FILE: &str = "report.json";
 
@@ -32,6 +35,19 @@ pub fn prepare_output_directory(output_directory: &Path) -> Result<(), OutputErr
     let path = output_directory.join(REPORT_FILE);
     if path.exists() {
         std::fs::remove_file(&path).map_err(|source| OutputError { path, source })?;
+    }
+    Ok(())
+}
+
+/// Removes the result files that an earlier run wrote, and that a run of only `batches.csv` would not replace.
+pub(crate) fn remove_detail_files(output_directory: &Path) -> Result<(), OutputError> {
+    for name in
+        ["acks", "outcomes", "positions", "transfers", "account_events", "balances", "exclusions"]
+    {
+        let path = output_directory.join(format!("{name}.csv"));
+        if path.exists() {
+            std::fs::remove_file(&path).map_err(|source| OutputError { path, source })?;
+        }
     }
     Ok(())
 }

@@ -24,28 +24,28 @@ impl NameList {
     }
 }
 
-pub(super) struct Names {
+pub(crate) struct Names {
     bics: NameList,
     assets: NameList,
 }
 
 impl Names {
-    pub(super) fn new(scenario: &Scenario) -> Self {
+    pub(crate) fn new(scenario: &Scenario) -> Self {
         let [bics, assets] = [scenario.list_bics(), scenario.list_asset_names()];
         Self { bics: NameList::new(&bics), assets: NameList::new(&assets) }
     }
 
-    pub(super) fn count_members(&self) -> usize {
+    pub(crate) fn count_members(&self) -> usize {
         self.bics.offsets.len() - 1
     }
 
     #[inline]
-    pub(super) fn get_bic(&self, member: MemberId) -> &str {
+    pub(crate) fn get_bic(&self, member: MemberId) -> &str {
         self.bics.get_name(member.to_index())
     }
 
     #[inline]
-    pub(super) fn get_asset_name(&self, asset: AssetId) -> &str {
+    pub(crate) fn get_asset_name(&self, asset: AssetId) -> &str {
         self.assets.get_name(asset.to_index())
     }
 }

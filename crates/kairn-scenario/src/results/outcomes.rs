@@ -1,4 +1,4 @@
-//! `outcomes.csv`: follows each accepted trade until it settles or the run ends.
+//! `outcomes.csv`: follows each accepted trade until it settles, is cancelled, or the run ends.
 
 use std::{collections::BTreeMap, path::Path};
 
@@ -10,12 +10,24 @@ use serde::{Deserialize, Serialize};
 
 use super::{CollectError, OutputError, TableWriter, carried::CarriedPositions};
 
-/// The first three keys of `report.json`.
+/// The keys of `report.json` that a replay writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeTotals {
     pub accepted: u64,
     pub settled: u64,
     pub pending: u64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub cancelled: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+impl TradeTotals {
+    pub fn new(settled: u64, pending: u64, cancelled: u64) -> Self {
+        Self { accepted: settled + pending + cancelled, settled, pending, cancelled }
+    }
 }
 
 pub(super) struct OutcomeWriter {
@@ -26,6 +38,7 @@ pub(super) struct OutcomeWriter {
     spare_buffer: Vec<Option<(Trade, TradeId)>>,
     rolled_trades: HashMap<TradeNumber, (Trade, TradeId)>,
     settled_count: u64,
+    cancelled_count: u64,
 }
 
 /// Both parties list a trade, so this also removes repeats.
@@ -45,6 +58,7 @@ impl OutcomeWriter {
             spare_buffer: Vec::new(),
             rolled_trades: HashMap::new(),
             settled_count: 0,
+            cancelled_count: 0,
         })
     }
 
@@ -81,7 +95,7 @@ impl OutcomeWriter {
             .ok_or(CollectError::UnknownTrade(number))
     }
 
-    /// Writes the trades that settled in `batch_id`, given the statements of all members.
+    /// Writes the trades that settled or were cancelled in `batch_id`, given the statements of all members.
     /// It removes them from `carried`, which is present if the batch carries trades.
     pub(super) fn write_batch(
         &mut self,
@@ -98,10 +112,13 @@ impl OutcomeWriter {
             if rolled.next_if_eq(&number).is_none() {
                 let (trade, trade_id) =
                     self.rolled_trades.remove(&number).ok_or(CollectError::UnknownTrade(number))?;
+                if cancelled.binary_search(&number).is_ok() {
+                    self.cancelled_count += 1;
+                    self.write_outcome(trade_id, "cancelled", batch_id)?;
+                    continue;
+                }
                 self.write_settled(trade_id, batch_id)?;
-                if let Some(carried) = &mut carried
-                    && cancelled.binary_search(&number).is_err()
-                {
+                if let Some(carried) = &mut carried {
                     carried.remove_settled_trade(&trade);
                 }
             }
@@ -132,14 +149,23 @@ impl OutcomeWriter {
                 .end_row()?;
         }
         self.table.finish()?;
-        let (settled, pending) = (self.settled_count, pending.len() as u64);
-        Ok(TradeTotals { accepted: settled + pending, settled, pending })
+        Ok(TradeTotals::new(self.settled_count, pending.len() as u64, self.cancelled_count))
     }
 
     #[inline]
     fn write_settled(&mut self, trade_id: TradeId, batch_id: BatchId) -> Result<(), OutputError> {
         self.settled_count += 1;
-        self.table.push_text(trade_id.as_bytes()).push_name("settled");
+        self.write_outcome(trade_id, "settled", batch_id)
+    }
+
+    #[inline]
+    fn write_outcome(
+        &mut self,
+        trade_id: TradeId,
+        status: &str,
+        batch_id: BatchId,
+    ) -> Result<(), OutputError> {
+        self.table.push_text(trade_id.as_bytes()).push_name(status);
         self.table.push_integer(batch_id.0).end_row()
     }
 }

@@ -19,7 +19,7 @@ pub struct OutputError {
     pub source: io::Error,
 }
 
-pub(super) struct TableWriter {
+pub(crate) struct TableWriter {
     path: PathBuf,
     file: File,
     /// Complete rows, then the current row's fields, each followed by a comma.
@@ -27,7 +27,7 @@ pub(super) struct TableWriter {
 }
 
 impl TableWriter {
-    pub(super) fn create(directory: &Path, name: &str, header: &str) -> Result<Self, OutputError> {
+    pub(crate) fn create(directory: &Path, name: &str, header: &str) -> Result<Self, OutputError> {
         let path = directory.join(name);
         match std::fs::create_dir_all(directory).and_then(|()| File::create(&path)) {
             Ok(file) => Ok(Self { path, file, buffer: format!("{header}\n").into_bytes() }),
@@ -36,13 +36,13 @@ impl TableWriter {
     }
 
     #[inline]
-    pub(super) fn push_integer(&mut self, value: impl itoa::Integer) -> &mut Self {
+    pub(crate) fn push_integer(&mut self, value: impl itoa::Integer) -> &mut Self {
         self.push_name(itoa::Buffer::new().format(value))
     }
 
     /// Appends a field that has no comma, double quote or line break.
     #[inline]
-    pub(super) fn push_name(&mut self, name: &str) -> &mut Self {
+    pub(crate) fn push_name(&mut self, name: &str) -> &mut Self {
         self.buffer.extend_from_slice(name.as_bytes());
         self.buffer.push(b',');
         self
@@ -50,7 +50,7 @@ impl TableWriter {
 
     /// Appends any field, in double quotes if it needs them.
     #[inline]
-    pub(super) fn push_text(&mut self, text: &[u8]) -> &mut Self {
+    pub(crate) fn push_text(&mut self, text: &[u8]) -> &mut Self {
         let is_special = |byte: &u8| matches!(byte, b',' | b'"' | b'\r' | b'\n');
         if text.iter().fold(false, |needs_quotes, byte| needs_quotes | is_special(byte)) {
             self.buffer.push(b'"');
@@ -66,16 +66,16 @@ impl TableWriter {
     }
 
     #[inline]
-    pub(super) fn end_row(&mut self) -> Result<(), OutputError> {
+    pub(crate) fn end_row(&mut self) -> Result<(), OutputError> {
         *self.buffer.last_mut().expect("a row has a field") = b'\n';
         if self.buffer.len() >= FLUSH_BYTES { self.flush_buffer() } else { Ok(()) }
     }
 
-    pub(super) fn finish(mut self) -> Result<(), OutputError> {
+    pub(crate) fn finish(mut self) -> Result<(), OutputError> {
         self.flush_buffer()
     }
 
-    fn flush_buffer(&mut self) -> Result<(), OutputError> {
+    pub(crate) fn flush_buffer(&mut self) -> Result<(), OutputError> {
         let result = self.file.write_all(&self.buffer);
         self.buffer.clear();
         result.map_err(|source| OutputError { path: self.path.clone(), source })

@@ -83,10 +83,7 @@ fn list_sources(plan: &RunPlan, members: &[MemberId]) -> Vec<TradeIterator> {
             let received = plan.iter_trades(submitter);
             let received =
                 received.filter(move |it| members.binary_search(&it.terms.counterparty).is_ok());
-            sources.push(Box::new(received.map(|mut trade| {
-                std::mem::swap(&mut trade.submitter, &mut trade.terms.counterparty);
-                trade
-            })));
+            sources.push(Box::new(received.map(|trade| trade.to_counterparty_row())));
         }
     }
     sources
@@ -94,7 +91,8 @@ fn list_sources(plan: &RunPlan, members: &[MemberId]) -> Vec<TradeIterator> {
 
 /// `members` must be in ascending order.
 fn generate_chunks(plan: &RunPlan, members: &[MemberId]) -> impl Iterator<Item = Chunk> {
-    let end_us = plan.compute_load_duration_ms() * 1000;
+    // A backlog that precedes the load counts in no latency, so it is not sent.
+    let period_us = plan.get_measured_period_us();
     let mut sources =
         Vec::from_iter(list_sources(plan, members).into_iter().map(Iterator::peekable));
     let mut next_times: BinaryHeap<_> = (sources.iter_mut().enumerate())
@@ -105,10 +103,11 @@ fn generate_chunks(plan: &RunPlan, members: &[MemberId]) -> impl Iterator<Item =
         let mut chunk = Chunk::default();
         while chunk.submissions.len() < CHUNK_SUBMISSIONS
             && let Some(Reverse((time_us, index))) = next_times.pop()
-            && time_us < end_us
+            && time_us < period_us.end
         {
             let trade = sources[index].next().expect("the source was peeked");
             next_times.extend(sources[index].peek().map(|next| Reverse((next.time_us, index))));
+            let Some(time_us) = time_us.checked_sub(period_us.start) else { continue };
             let member_index = members.binary_search(&trade.submitter).expect("a local submitter");
             // A real group stores the common prefix of its ids once.
             let previous_id = previous_ids[member_index].replace(trade.trade_id);

@@ -58,6 +58,7 @@ impl Member {
             instructed_trades,
             unanswered: VecDeque::new(),
             unanswered_count: 0,
+            queued_count: 0,
         };
         let submit_trades = async move {
             loop {
@@ -169,6 +170,8 @@ struct OpenLoop<'a> {
     /// The requests without an answer, oldest first.
     unanswered: VecDeque<Request>,
     unanswered_count: usize,
+    /// The submissions that `submissions` has returned.
+    queued_count: usize,
 }
 
 impl OpenLoop<'_> {
@@ -203,13 +206,18 @@ impl OpenLoop<'_> {
                 }));
             }
             let next_tick_us = self.find_next_tick_us(http.is_some());
+            let (gate, next_row) = (&self.member.row_gate, self.queued_count);
+            let next_tick = async {
+                clock.sleep_until_tick(next_tick_us.unwrap_or(0)).await;
+                gate.wait_until_unblocked(next_row).await
+            };
             tokio::select! {
                 biased;
                 Some(answer) = answers.next() => {
                     self.record_answer(answer?, resubmission_count > 0);
                     resubmission_count = resubmission_count.saturating_sub(1);
                 }
-                () = clock.sleep_until_tick(next_tick_us.unwrap_or(0)), if next_tick_us.is_some() => {
+                () = next_tick, if next_tick_us.is_some() => {
                     self.queue_due_trades(clock.get_time_us().max(next_tick_us.unwrap_or(0)));
                     tokio::task::consume_budget().await;
                 }
@@ -241,7 +249,8 @@ impl OpenLoop<'_> {
     fn queue_due_trades(&mut self, time_us: u64) {
         let (plan, mut trades, mut follow_ups) = (&self.member.plan, Vec::new(), Vec::new());
         let is_due = |it: &PlannedSubmission| plan.scale_time_us(it.trade.time_us) <= time_us;
-        while trades.len() < MAX_SUBMISSION_TRADES
+        let max_count = self.member.row_gate.get_row_limit() - self.queued_count;
+        while trades.len() < max_count.min(MAX_SUBMISSION_TRADES)
             && let Some(PlannedSubmission { trade, follow_up }) = self.submissions.next_if(is_due)
         {
             follow_ups.extend(follow_up.map(|it| (trades.len(), trade.time_us, it)));
@@ -249,6 +258,7 @@ impl OpenLoop<'_> {
         }
         self.counters.submitted_count.fetch_add(trades.len() as u64, Relaxed);
         self.unanswered_count += trades.len();
+        self.queued_count += trades.len();
         self.unanswered.push_back(Request {
             trades: trades.into(),
             follow_ups,
@@ -260,6 +270,7 @@ impl OpenLoop<'_> {
         let Answer { acks, time_us, is_resubmission } = answer;
         let Request { trades, follow_ups, .. } =
             self.unanswered.pop_front().expect("each answer has a request");
+        self.member.row_gate.record_acks(self.queued_count - self.unanswered_count, &acks);
         self.unanswered_count -= trades.len();
         assert_eq!(acks.len(), trades.len(), "each trade must get one answer");
         self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);

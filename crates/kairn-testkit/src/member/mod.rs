@@ -39,6 +39,7 @@ use crate::{
     check::{MemberSummary, SUMMARY_FORMAT_VERSION},
     clock::Poller,
     driver::Endpoint,
+    instruction_order::RowGate,
     record::{Exchange, Recorder, compute_checksum},
     run::EventSender,
 };
@@ -89,6 +90,7 @@ pub struct Member {
     /// Present for the probe member, which signs its commands itself. Its node only reads.
     pub direct_client: Option<Client>,
     pub ack_record: Mutex<AckRecord>,
+    pub row_gate: RowGate,
     /// While an injected fault makes the node's disk fail: whether that has stopped the node.
     pub disk_error: Mutex<Option<bool>>,
     /// Once a standby has taken over, a node on a new disk waits to be promoted.
@@ -114,6 +116,7 @@ impl Member {
             direct_client: (plan.get_probe_member() == Some(id)).then(|| endpoint.create_client()),
             endpoint,
             ack_record: AckRecord::new(id, events.is_some()).with_schedule(plan).into(),
+            row_gate: plan.instruction_order.create_gate(id),
             disk_error: None.into(),
             has_failed_over: false.into(),
             recorder: recorder.clone(),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use kairn_scenario::Scenario;
+use kairn_scenario::build_deposit_commands;
 
 use super::ScheduledDeposits;
 use crate::{RunPlan, clock::RunClock, run::Authorities};
@@ -14,8 +14,7 @@ const MAX_OPEN_DEPOSITS: usize = 100;
 pub async fn play_deposits(plan: &RunPlan, issuers: &Authorities, clock: RunClock) -> Result<()> {
     let schedule = plan.get_workload().into_iter().flat_map(|it| it.generate_deposits());
     let commands = schedule.flat_map(|ScheduledDeposits { time_us, deposits }| {
-        let scenario = Scenario { opening_balances: deposits, ..Default::default() };
-        scenario.build_opening_deposits().into_iter().map(move |(_, command)| (time_us, command))
+        build_deposit_commands(&deposits).into_iter().map(move |(_, command)| (time_us, command))
     });
     let send_deposit = async |(time_us, command)| {
         clock.sleep_until(plan.scale_time_us(time_us)).await;

@@ -17,6 +17,7 @@ mod pairs;
 mod probe;
 mod profile;
 mod scenario_events;
+mod scenario_rows;
 mod shortages;
 mod spec;
 mod submissions;

@@ -191,7 +191,7 @@ impl Workload {
         let is_random = self.spec.has_random_ids
             || self.spec.kind == WorkloadKind::Market && rng.next_u64() & 1 == 0;
         let trade_id = draw_trade_id(seed.first, is_random, &mut rng);
-        ScheduledTrade { time_us, trade_id, submitter: party, terms }
+        ScheduledTrade { time_us, trade_id, submitter: party, terms, is_held: false }
     }
 
     #[inline]

@@ -2,20 +2,26 @@
 //!
 //! Events whose order can change an outcome form one sequence, in which each waits for the one
 //! before it. Sequences run concurrently, so a thousand members' events at one time take about as
-//! long as one member's.
+//! long as one member's. Holds, releases and cancellations have one sequence for each trade id.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use kairn_client::Client;
-use kairn_protocol::{AssetId, BatchId, MemberId, Principal, limits::MAX_AMOUNT};
-use kairn_scenario::{Action, Scenario};
+use kairn_protocol::{
+    AssetId, BatchId, Deposit, Instruction, MemberId, Principal, TradeAck, limits::MAX_AMOUNT,
+};
+use kairn_scenario::{Action, Scenario, build_deposit_commands};
 
 use crate::{
+    instruction_order::OrderedItem,
     member::MemberGroup,
     run::{Authorities, fetch_current_status},
 };
+
+/// How early a hold is sent whose trade id has no earlier row, so that its row need not wait for it.
+const HOLD_LEAD_US: u64 = 200_000;
 
 /// The state that an event reads and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +62,70 @@ fn group_events(scenario: &Scenario) -> BTreeMap<Scope, Vec<usize>> {
     groups
 }
 
+/// Removes the holdings that get only deposits, and returns those deposits by time. Their order changes
+/// nothing, so one command can carry thousands.
+fn take_plain_deposits(
+    scenario: &Scenario,
+    groups: &mut BTreeMap<Scope, Vec<usize>>,
+) -> BTreeMap<u64, Vec<Deposit>> {
+    let to_deposit = |index: &usize| {
+        let event = &scenario.events[*index];
+        let Action::Deposit(it) = event.action else { return None };
+        Some((event.time_ms, Deposit { member: event.member, asset: it.asset, amount: it.amount }))
+    };
+    let plain_groups = groups.extract_if(.., |scope, indexes| {
+        matches!(scope, Scope::Holding(..)) && indexes.iter().all(|it| to_deposit(it).is_some())
+    });
+    let mut indexes = Vec::from_iter(plain_groups.flat_map(|(_, indexes)| indexes));
+    indexes.sort_unstable();
+    let mut by_time = BTreeMap::<_, Vec<_>>::new();
+    for (time_ms, deposit) in indexes.iter().filter_map(to_deposit) {
+        by_time.entry(time_ms).or_default().push(deposit);
+    }
+    by_time
+}
+
+/// Sends the instructions of one trade id, and lets each of its rows go when its turn has come.
+async fn play_instructions(group: &MemberGroup, sequence: &[OrderedItem]) -> Result<()> {
+    let get_member = |id: MemberId| &group.members[id.to_index()];
+    for (index, item) in sequence.iter().enumerate() {
+        let instruction = match item {
+            OrderedItem::Instruction(instruction) => instruction,
+            OrderedItem::Row(row) => {
+                get_member(row.submitter).row_gate.unblock_row(row.index);
+                continue;
+            }
+        };
+        let time_us = group.plan.scale_time_us(instruction.time_ms * 1000);
+        let is_early = index == 0 && instruction.instruction == Instruction::Hold;
+        let lead_us = if is_early { HOLD_LEAD_US } else { 0 };
+        group.get_clock().sleep_until(time_us.saturating_sub(lead_us)).await;
+        let mut number = None;
+        for earlier in &sequence[..index] {
+            if let OrderedItem::Row(row) = earlier
+                && let TradeAck::Accepted(found) | TradeAck::Duplicate(found) =
+                    get_member(row.submitter).row_gate.wait_for_ack(row.index).await
+                && [row.submitter, row.counterparty].contains(&instruction.member)
+            {
+                number = Some(found);
+            }
+        }
+        let (member, trade_id) = (get_member(instruction.member), instruction.trade_id);
+        let command = instruction.to_command(member.get_trade_date(), number);
+        // A rejection, such as for a settled trade, is an outcome of the scenario.
+        let key = format!("instruction-{index}-{:x}", trade_id.compute_key().0);
+        let result = member.execute_command(&command, &key).await;
+        result.with_context(|| format!("cannot play an instruction for trade {trade_id}"))?;
+    }
+    Ok(())
+}
+
+async fn run_concurrently(
+    tasks: impl Iterator<Item = impl Future<Output = Result<()>>>,
+) -> Result<()> {
+    FuturesUnordered::from_iter(tasks).try_collect().await
+}
+
 /// Applies every event, and returns the batch that was collecting after the last, or batch 0
 /// without events.
 pub async fn play_events(
@@ -64,7 +134,7 @@ pub async fn play_events(
     auditor: &Client,
 ) -> Result<BatchId> {
     let (plan, clock) = (&group.plan, group.get_clock());
-    if plan.scenario.events.is_empty() {
+    if plan.scenario.events.is_empty() && plan.instruction_order.sequences.is_empty() {
         return Ok(BatchId(0));
     }
     let play_sequence = async |indexes: Vec<usize>| {
@@ -86,9 +156,22 @@ pub async fn play_events(
         }
         anyhow::Ok(())
     };
-    let sequences: FuturesUnordered<_> =
-        group_events(&plan.scenario).into_values().map(play_sequence).collect();
-    sequences.try_collect::<()>().await?;
+    let play_deposits = async |(time_ms, deposits): (u64, Vec<Deposit>)| {
+        clock.sleep_until(plan.scale_time_us(time_ms * 1000)).await;
+        for (_, command) in build_deposit_commands(&deposits) {
+            let result = issuers.execute_command(command).await;
+            result.with_context(|| format!("cannot play the deposits at time_ms {time_ms}"))?;
+        }
+        anyhow::Ok(())
+    };
+    let mut groups = group_events(&plan.scenario);
+    let deposits = take_plain_deposits(&plan.scenario, &mut groups);
+    let instructions = plan.instruction_order.sequences.iter();
+    futures::try_join!(
+        run_concurrently(groups.into_values().map(play_sequence)),
+        run_concurrently(deposits.into_iter().map(play_deposits)),
+        run_concurrently(instructions.map(|sequence| play_instructions(group, sequence))),
+    )?;
     Ok(fetch_current_status(auditor).await?.pipeline.collecting_batch())
 }
 
@@ -113,7 +196,10 @@ mod tests {
             build_deposit(1, 1, 5),
         ];
         let scenario = Scenario { isins: vec![String::new()], events, ..Scenario::default() };
-        let groups: Vec<_> = group_events(&scenario).into_values().collect();
-        assert_eq!(groups, [vec![1], vec![3], vec![0, 2]]);
+        let mut groups = group_events(&scenario);
+        let deposits = take_plain_deposits(&scenario, &mut groups);
+        assert_eq!(Vec::from_iter(groups.into_values()), [vec![0, 2]]);
+        let build_deposit = |id| Deposit { member: MemberId(id), asset: AssetId(1), amount: 5 };
+        assert_eq!(Vec::from_iter(deposits), [(0, [0, 1].map(build_deposit).to_vec())]);
     }
 }

@@ -16,5 +16,6 @@ mod recovery;
 mod release_fixture;
 mod repair;
 mod runs;
+mod scenarios;
 mod timings;
 mod upgrades;

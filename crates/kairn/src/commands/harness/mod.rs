@@ -1,10 +1,11 @@
-//! The commands of the test harness, and the options that they share. No other module imports it.
+//! The commands of the test harness, and the options that they share. Only `replay` imports it too.
 
 pub mod bench;
 pub mod bench_history;
 pub mod cluster;
 pub mod demo;
 mod floor;
+pub mod generate;
 pub mod init;
 pub mod load;
 pub mod simulate;
@@ -32,6 +33,8 @@ pub enum HarnessCommand {
     Init(init::InitArgs),
     /// Run a test network's nodes on this machine
     Cluster(cluster::ClusterArgs),
+    /// Write a generated workload as a scenario, for `replay` and `simulate`
+    Generate(generate::GenerateArgs),
     /// Play a scenario on a real local cluster, in real time, and check every answer
     Simulate(simulate::SimulateArgs),
     /// Play a generated workload on a real local cluster, and check every answer
@@ -52,6 +55,7 @@ impl HarnessCommand {
             Self::Demo(args) => demo::run(args, output),
             Self::Init(args) => init::run(args, output),
             Self::Cluster(args) => cluster::run(args, output),
+            Self::Generate(args) => generate::run(args, output),
             Self::Simulate(args) => simulate::run(args),
             Self::Bench(args) => bench::run(args),
             Self::BenchHistory(args) => bench_history::run(args),
