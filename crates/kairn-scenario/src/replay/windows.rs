@@ -14,7 +14,7 @@ use crate::{
 /// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
 const MAX_WINDOW_ROWS: usize = 16_384;
 const MAX_ENTRY_EVENTS: usize = 4096;
-const ROWS_PER_PAUSE: u64 = 1024;
+const ROWS_PER_LOCK: usize = 1024;
 
 /// Consecutive rows of `trades.csv` that are in one batch.
 pub(super) struct Window {
@@ -73,7 +73,7 @@ impl Collector<'_> {
     }
 }
 
-/// Pauses within [`ROWS_PER_PAUSE`] rows while another thread holds `quiet_lock`.
+/// Holds `quiet_lock` while `rows` does any work.
 pub(super) fn read_windows(
     mut rows: impl Iterator<Item = Result<ScenarioRow, InputError>>,
     scenario: &Scenario,
@@ -82,14 +82,16 @@ pub(super) fn read_windows(
 ) -> Result<(), ReplayError> {
     let (batch_id, (window_rows, instructions, events)) = (BatchId::FIRST, Default::default());
     let mut collector = Collector { sender, batch_id, rows: window_rows, instructions, events };
-    for row_count in 0u64.. {
-        if row_count.is_multiple_of(ROWS_PER_PAUSE) {
-            drop(quiet_lock.lock());
-        }
-        let row = match rows.next() {
-            Some(Ok(row)) => row,
-            Some(Err(error)) => return send_to_stage(sender, Err(error)),
-            None => break,
+    let read_chunk = || {
+        let _guard = quiet_lock.lock();
+        let mut chunk = Vec::with_capacity(ROWS_PER_LOCK);
+        chunk.extend(rows.by_ref().take(ROWS_PER_LOCK));
+        (!chunk.is_empty()).then_some(chunk)
+    };
+    for row in std::iter::from_fn(read_chunk).flatten() {
+        let row = match row {
+            Ok(row) => row,
+            Err(error) => return send_to_stage(sender, Err(error)),
         };
         let batch_id = scenario.compute_batch_id(row.get_time_ms());
         if batch_id != collector.batch_id {

@@ -1,14 +1,15 @@
 //! Everything that a workload's members and issuers send, as one sequence in time order.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
-};
+use std::collections::BTreeMap;
 
 use kairn_protocol::{Deposit, Instruction, MemberId, TradeId};
 use kairn_scenario::ScheduledTrade;
+use rayon::prelude::*;
 
-use super::{PlannedSubmission, Workload};
+use super::{PlannedSubmission, Workload, spec::MIN_BACKLOG_RATE};
+
+/// The most trades, on average, that are generated at once.
+const SLICE_TRADES: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkloadEvent {
@@ -28,19 +29,33 @@ impl WorkloadEvent {
 }
 
 impl Workload {
-    /// Returns the submissions of all members in time order.
+    /// Returns the submissions of all members in time order, and at equal times in order of member.
+    ///
+    /// It generates a slice of time for one member after another, in parallel. A merge that takes one
+    /// submission at a time would miss the cache in each member's generator.
     pub(crate) fn merge_submissions(&self) -> impl Iterator<Item = PlannedSubmission> + use<> {
         let mut sources =
             Vec::from_iter(self.iter_members().map(|it| self.generate_submissions(it).peekable()));
-        let mut next_times: BinaryHeap<_> = (sources.iter_mut().enumerate())
-            .filter_map(|(index, source)| Some(Reverse((source.peek()?.trade.time_us, index))))
-            .collect();
-        std::iter::from_fn(move || {
-            let Reverse((_, index)) = next_times.pop()?;
-            let submission = sources[index].next()?;
-            next_times.extend(sources[index].peek().map(|it| Reverse((it.trade.time_us, index))));
-            Some(submission)
-        })
+        let slice_us = (SLICE_TRADES * 1_000_000).div_ceil(self.spec.rate.max(MIN_BACKLOG_RATE));
+        let generate_slice = move || {
+            let start_us =
+                sources.iter_mut().filter_map(|it| Some(it.peek()?.trade.time_us)).min()?;
+            let is_due = |it: &PlannedSubmission| it.trade.time_us < start_us + slice_us;
+            let parts: Vec<Vec<_>> = (sources.par_iter_mut())
+                .map(|source| std::iter::from_fn(|| source.next_if(is_due)).collect())
+                .collect();
+            let mut order = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+            for (part_index, part) in (0u32..).zip(&parts) {
+                let keys =
+                    (0u32..).zip(part).map(|(index, it)| (it.trade.time_us, part_index, index));
+                order.extend(keys);
+            }
+            order.sort_unstable();
+            Some(
+                order.into_iter().map(move |(_, part, index)| parts[part as usize][index as usize]),
+            )
+        };
+        std::iter::from_fn(generate_slice).flatten()
     }
 
     /// Returns the submissions, deposits and instructions of the whole market, through the drain, in

@@ -12,7 +12,7 @@ const DEFAULT_FLOOD_TRADES: u32 = 10_000_000;
 /// More would fill the dealer's default `max_pending_trades`.
 const MAX_BACKLOG_TRADES: u64 = 50_000_000;
 /// The backlog is submitted at this many trades a second, or at the load's rate if that is higher.
-const MIN_BACKLOG_RATE: u64 = 100_000;
+pub(super) const MIN_BACKLOG_RATE: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
