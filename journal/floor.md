@@ -29,8 +29,9 @@ One host, loopback, six cores, 320 members and five replicas; one run each. The 
 | 2,000 | one process, 2 gateways | 1.7 / 10.5 / 20 | 0.07 | 0.41 / 3.3 |
 | 80,000 | one process, 10 gateways | 3.7 / 30.8 / 87 | 0.19 | 0.33 / 3.2 |
 | 80,000 | all 10 gateways on one core, all 5 replicas on two, members on three | 1.8 / 15.1 / 51 | 0.03 | 0.28 / 0.9 |
+| 77,500 (`market`), half an hour later | one process, 10 gateways | 8.3 / 30.0 / 61 | 0.61 | 0.38 / 4.9 |
 
-In the last row the gateways' core was 97% busy, 93% of that in the kernel, and still kept up: a busy hop finds more at each read, so it batches by itself.
+In one process, over 20 busy threads share the six cores, and the send delay shows it. In the third row the gateways' core was 97% busy, 93% of that in the kernel, and still kept up: a busy hop finds more at each read, so it batches by itself.
 
 ## Limits
 

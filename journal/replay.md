@@ -87,3 +87,35 @@ transfer, account event, cap and closing balance. It ran on six random scenarios
 amounts of 2^63 - 1 and events on batch boundaries, through `replay` with and without readmission, and on two
 through `simulate`, one with faults. It found no deviation. The contract does not say what happens when a standing
 cap would exceed 2^63 - 1; the event is refused.
+
+## Instructions, and generated workloads
+
+### Problem
+
+`market` has two rows a trade, and a hold a millisecond after one trade in 1,000. A hold needs its trade's number, which is known only once the row has
+applied, and a cancellation means something else before a row than after it. And 360 batches are 288 million rows, about 30 GB of CSV.
+
+### Design
+
+- **Order.** Ending a window at each instruction would leave about 1,000 rows for 320 groups. That was not built. A window instead has *phases*: an instruction that follows
+  a row with its id goes into the next one, with all later rows of that id. Without instructions there is one phase, and the log order is that of 0.6.0.
+- **`simulate`** gets the same order by waiting: an instruction for the answers to its id's earlier rows, and a row for its id's earlier instructions.
+- **No files.** `replay --workload` takes the generator's rows. `--batches-only` drops the two writers, and keeps the reader idle during a close, because they share the ledger's cores and pool.
+- **Generation** was a heap merge of 320 generators, one submission at a time: about a fifth of a replay's CPU time, on one thread. It now generates slices of time, member by member, in parallel.
+  `kairn generate` of 2.4 million rows, in turn: 3.0, 3.7 and 3.5 s of user time before, and 2.1, 2.0 and 2.4 s after, with the same bytes.
+
+Four scenarios without the new columns (the example, `peak`, `gridlock`, and `market` without matching and instructions) gave the bytes of the 0.6.0 binary, apart from the timings.
+With three batches at 40,000/s, `simulate` and `replay` gave each trade of `market` and of `gridlock` the same status, and the same closing balances.
+
+### The close under rules 5
+
+`kairn replay --workload NAME --batches 20 --batches-only` on two reserved cores. The other cores were compiling, at a load average of 100 to 350, so the times are high and vary.
+
+| workload | `close_us` of batches 1 to 20, in ms | value settled by batch 20; after the drain | whole run; of that from `Freeze` to `Settle` |
+|---|---|--:|--:|
+| `market` | 214, 1069, 1152, 1686, 2081, 2138, 2734, 2235, 2074, 2087, 2232, 2299, 2697, 2574, 2760, 3402, 2996, 3177, 1956, 2883 | 95.3%; 98.9% | 77 s; 52 s |
+| again, with slices | 228, 922, 1203, 1587, 2136, 1692, 1639, 1499, 1776, 1712, 1744, 2148, 2615, 1631, 1663, 2322, 2930, 3304, 2703, 3958 | the same | 67 s; 46 s |
+| `gridlock` | 332, 3686, 4595, 5718, 6061, 4708, 4035, 4343, 4264, 5318, 4847, 4356, 4444, 4593, 4083, 5103, 3940, 4894, 4379, 4410 | 82.5%; 100% | 103 s; 95 s |
+
+The shares leave out the cancelled trades, 0.05% of `market`'s. In the second run, symbols of the generator and of this crate took 9% of the CPU time, and sorts, heaps and
+hash tables, which the ledger uses too, 8% more. That is 0.4 to 0.7 s a batch, so it will be the larger part once a close takes 100 ms. The ids take 119 bytes a trade.
