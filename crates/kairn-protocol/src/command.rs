@@ -4,11 +4,11 @@ mod signed;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::signed::{PayloadParts, RequestKey, SignedCommand};
+pub use self::signed::{CommandFields, PayloadParts, RequestKey, SignedCommand};
 use crate::{
     AssetId, AuditorId, BatchId, Capability, Digest, GatewayId, GatewayInfo, Instruction, IssuerId,
-    MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo, TradeDate, TradeGroup,
-    TradeKey, TradeNumber,
+    MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo, RowGroup, TradeDate,
+    TradeGroup, TradeInstruction, TradeKey, TradeNumber, TradeReference,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -113,6 +113,14 @@ pub enum Command {
     /// Member, from rules 5: holds, releases or withdraws the trade with `id`, unless that is accepted
     /// already. It skips an id as `SetIdHolds` does, but a withdrawal ignores the mark's sequence.
     InstructId { instruction: Instruction, id: (TradeDate, TradeKey) },
+    /// Member, from rules 6: submits and matches trades. It is the only command of
+    /// [`crate::CommandStream::Trades`].
+    SubmitRows(RowGroup),
+    /// Member, from rules 6: applies each instruction by itself, under the command's version.
+    InstructTrades(Vec<(TradeReference, TradeInstruction)>),
+    /// Member, from rules 6: sets the agreement with each submitter, present or future, for which the
+    /// member has set none. A trusted limit counts as a matched one.
+    SetDefaultAgreement(AgreementLimit),
 }
 
 impl Command {
@@ -136,6 +144,8 @@ impl Command {
             Self::InstructId { .. }
             | Self::SetIdHolds { .. }
             | Self::SetCounterpartyHold { .. } => Capability::IdInstructions,
+            Self::SubmitRows(_) | Self::InstructTrades(_) => Capability::OrderedStreams,
+            Self::SetDefaultAgreement(_) => Capability::DefaultAgreement,
             _ => return None,
         })
     }

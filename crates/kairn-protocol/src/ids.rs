@@ -79,6 +79,44 @@ define_id! {
     NodeEpoch(u32)
 }
 
+define_id! {
+    /// The order of a member's requests: a node epoch, as in a sequence, and then a counter. The
+    /// ledger keeps the setting with the highest version, whichever arrives last.
+    RequestVersion(u64)
+}
+
+/// One of a member's two ordered streams of commands; see [`crate::Capability::OrderedStreams`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum CommandStream {
+    /// Every command but trade groups. It starts with the epoch's `ClaimEpoch`.
+    Control,
+    Trades,
+}
+
+impl CommandStream {
+    const BIT_INDEX: u32 = NodeEpoch::COUNTER_BITS - 1;
+
+    #[inline]
+    pub const fn from_sequence(sequence: u64) -> Self {
+        if sequence >> Self::BIT_INDEX & 1 == 0 { Self::Control } else { Self::Trades }
+    }
+
+    pub const fn compute_first_sequence(self, epoch: NodeEpoch) -> u64 {
+        epoch.claim_sequence() | (self as u64) << Self::BIT_INDEX
+    }
+}
+
+impl RequestVersion {
+    /// `counter` is below 2^36.
+    pub const fn new(epoch: NodeEpoch, counter: u64) -> Self {
+        Self(epoch.claim_sequence() | counter)
+    }
+
+    pub const fn epoch(self) -> NodeEpoch {
+        NodeEpoch::from_sequence(self.0)
+    }
+}
+
 /// The index of an entry in the replicated log. It is also the cursor of every event stream.
 pub type LogIndex = u64;
 

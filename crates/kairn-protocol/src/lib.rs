@@ -1,7 +1,8 @@
 //! The types that Kairn's nodes sign, exchange and store. This crate does no I/O.
 //!
 //! Everything is encoded with postcard, so the order of fields and enum variants is part of the
-//! wire and disk formats: append variants, and never reorder or remove one.
+//! wire and disk formats: append variants, and never reorder or remove one. To extend a value, give it
+//! [`TaggedFields`].
 
 mod batch_verification;
 mod block_hasher;
@@ -18,17 +19,22 @@ mod gateway;
 mod genesis;
 mod history_epoch;
 mod ids;
+mod instruction;
 pub mod limits;
 mod merkle;
 mod names;
+mod optional_terms;
 mod outcome;
 mod prefetch;
 mod query;
 mod row_decoder;
+mod row_group;
+mod row_results;
 mod rules;
 mod statement;
 mod storage_status;
 mod timings;
+mod tagged;
 mod trade;
 mod trade_number_set;
 
@@ -47,15 +53,20 @@ pub use gateway::*;
 pub use genesis::*;
 pub use history_epoch::*;
 pub use ids::*;
+pub use instruction::*;
 pub use merkle::*;
 pub use names::*;
+pub use optional_terms::*;
 pub use outcome::*;
 pub use prefetch::prefetch_line;
 pub use query::*;
+pub use row_group::{Row, RowGroup, TermsRow};
+pub use row_results::*;
 pub use rules::{Capability, Rules};
 pub use statement::*;
 pub use storage_status::*;
 pub use timings::*;
+pub use tagged::{TaggedFields, Terminated};
 pub use trade::*;
 pub use trade_number_set::TradeNumberSet;
 

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetId, BatchId, LogIndex, MemberId, NodeEpoch, TradeDate, TradeNumber};
+use crate::{
+    AssetId, BatchId, InstructionOutcome, LogIndex, MemberId, NodeEpoch, RowResults, TradeDate,
+    TradeNumber,
+};
 
 /// The answer to a [`crate::SignedCommand`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,9 @@ pub enum Receipt {
         next_number: TradeNumber,
         is_applied: bool,
     },
+    Rows(RowResults),
+    /// One outcome for each item of an `InstructTrades`.
+    InstructionOutcomes(Vec<InstructionOutcome>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +142,8 @@ pub enum TradeRejection {
     PaddedTradeId,
     #[error("a party cancelled the trade with this trade_id before it was accepted")]
     Withdrawn,
+    #[error("the network's rules have no settlement_date, kind, after or allows_partial")]
+    UnsupportedTerms,
 }
 
 /// Why a command was rejected.
@@ -251,4 +259,6 @@ pub enum Refusal {
     DiskFull,
     #[error("trade_date {trade_date} is ahead of the ledger's date {ledger_date}")]
     LedgerDateBehind { trade_date: TradeDate, ledger_date: TradeDate },
+    #[error("the command's stream has yet to apply sequence {next_sequence}")]
+    OutOfOrder { next_sequence: u64 },
 }

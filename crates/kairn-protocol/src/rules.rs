@@ -154,6 +154,17 @@ define_capabilities! {
         /// The close searches the backlog for sets of trades that pay for each other.
         BacklogSetSearch,
     }
+    6 => {
+        /// A payload can have [`crate::CommandFields`].
+        TaggedPayloads,
+        /// A member's commands apply in the order of each [`crate::CommandStream`], and have a
+        /// [`crate::RequestVersion`]. Each row of a [`crate::RowGroup`] has a final result.
+        OrderedStreams,
+        /// [`crate::Command::SetDefaultAgreement`].
+        DefaultAgreement,
+        /// A trade joins a batch only once it can settle, and a close's work follows its changes.
+        EligibleTrades,
+    }
 }
 
 #[cfg(test)]

@@ -93,13 +93,7 @@ impl TradeGroup {
         trade_date: TradeDate,
         trades: impl Iterator<Item = (&'a [u8], TradeTerms)> + Clone,
     ) -> Self {
-        let id_prefix = trades.clone().map(|(trade_id, _)| trade_id).reduce(|prefix, trade_id| {
-            if trade_id.starts_with(prefix) {
-                return prefix;
-            }
-            &prefix[..prefix.iter().zip(trade_id).take_while(|(left, right)| left == right).count()]
-        });
-        let id_prefix = id_prefix.unwrap_or_default();
+        let id_prefix = find_common_prefix(trades.clone().map(|(trade_id, _)| trade_id));
         let mut rows = Vec::with_capacity(trades.size_hint().0 * 32);
         for (trade_id, terms) in trades {
             encode_into(&TradeRow { id_suffix: &trade_id[id_prefix.len()..], terms }, &mut rows);
@@ -116,6 +110,16 @@ impl TradeGroup {
             None => Some(decode_next(&mut input).inspect_err(|_| input = &[])),
         })
     }
+}
+
+pub(crate) fn find_common_prefix<'a>(trade_ids: impl Iterator<Item = &'a [u8]>) -> &'a [u8] {
+    let prefix = trade_ids.reduce(|prefix, trade_id| {
+        if trade_id.starts_with(prefix) {
+            return prefix;
+        }
+        &prefix[..prefix.iter().zip(trade_id).take_while(|(left, right)| left == right).count()]
+    });
+    prefix.unwrap_or_default()
 }
 
 /// A valid trade id, stored inline.
@@ -180,7 +184,7 @@ impl TradeId {
 /// Returns the first 16 bytes, little-endian, of the SHA-256 digest of `bytes[..length]`. Any other
 /// bytes must be 0. For one block, the library's buffering costs half as much as its compression.
 #[inline(always)]
-fn hash_short_message(bytes: &[u8], length: usize) -> u128 {
+pub(crate) fn hash_short_message(bytes: &[u8], length: usize) -> u128 {
     let mut state = [
         0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
         0x5be0cd19,

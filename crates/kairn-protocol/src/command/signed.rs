@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Command;
 use crate::{
-    Capability, DecodeError, Digest, HistoryEpochId, NetworkId, Principal, Rules, SecretKey,
-    Signature, TradeGroup, decode, decode_next, encode, encode_into,
+    Capability, DecodeError, Digest, HistoryEpochId, NetworkId, Principal, RequestVersion, Rules,
+    SecretKey, Signature, TradeGroup, decode, decode_next, encode, encode_into,
+    tagged::define_tagged_fields,
 };
 
 /// The digests of a back office's idempotency key, and of the request that first used it.
@@ -37,6 +38,21 @@ pub struct SignedCommand {
     pub signature: Signature,
 }
 
+define_tagged_fields! {
+    /// The end of a tagged payload; see [`SignedCommand::encode_tagged_payload`].
+    pub struct CommandFields {
+        /// Any other epoch rejects the command, and leaves its request key unused.
+        1 => pub history_epoch: Option<HistoryEpochId>,
+        /// Without it, the sequence is the version. The rows of a group have their own.
+        2 => pub version: Option<RequestVersion>,
+        3 => pub request_key: Option<RequestKey>,
+    }
+}
+
+/// Starts a tagged payload. No [`Command`] has this variant index.
+const TAGGED_MARKER: u8 = 0x7f;
+/// The variant index of [`Command::SubmitRows`].
+const SUBMIT_ROWS_INDEX: u32 = 40;
 const HOLD_CONFLICTS_FLAG: u8 = 1;
 const ADDS_NO_TRADE_FLAG: u8 = 2;
 
@@ -51,6 +67,10 @@ pub struct PayloadParts {
     pub adds_no_trade: bool,
     /// See [`SignedCommand::encode_payload_in_epoch`].
     pub history_epoch: Option<HistoryEpochId>,
+    /// See [`CommandFields::version`].
+    pub version: Option<RequestVersion>,
+    /// See [`SignedCommand::encode_tagged_payload`].
+    pub is_tagged: bool,
 }
 
 impl PayloadParts {
@@ -60,6 +80,7 @@ impl PayloadParts {
         let is_bound_pause = is_epoch_bound && matches!(self.command, Command::SetPaused { .. });
         let capabilities = [
             self.command.get_required_capability(),
+            self.is_tagged.then_some(Capability::TaggedPayloads),
             self.holds_conflicts.then_some(Capability::Matching),
             self.adds_no_trade.then_some(Capability::IdInstructions),
             is_epoch_bound.then_some(Capability::EpochBoundCommands),
@@ -71,8 +92,10 @@ impl PayloadParts {
     /// Returns the request key, unless rules 4 ignore it. Trade ids make a group idempotent, and a
     /// claim that consumes its sequence has begun its epoch, so no key may reject it.
     pub fn get_effective_key(&self) -> Option<RequestKey> {
-        let is_exempt =
-            matches!(self.command, Command::SubmitTrades(_) | Command::ClaimEpoch { .. });
+        let is_exempt = matches!(
+            self.command,
+            Command::SubmitTrades(_) | Command::SubmitRows(_) | Command::ClaimEpoch { .. }
+        );
         self.request_key.filter(|it| it.key != Digest::ZERO && !is_exempt)
     }
 }
@@ -93,6 +116,15 @@ impl SignedCommand {
     ) -> Self {
         let payload = Self::encode_payload(command, None);
         Self::sign_payload(network_id, signer, sequence, payload, key)
+    }
+
+    /// Returns the payload of rules 6, which is a marker, `command`, and those `fields` that are set.
+    pub fn encode_tagged_payload(command: &Command, fields: &CommandFields) -> Bytes {
+        encode(&(TAGGED_MARKER, command, fields)).into()
+    }
+
+    pub fn is_tagged(&self) -> bool {
+        self.payload.first() == Some(&TAGGED_MARKER)
     }
 
     pub fn encode_payload(command: &Command, request_key: Option<RequestKey>) -> Bytes {
@@ -171,6 +203,25 @@ impl SignedCommand {
     }
 
     pub fn decode_parts(&self) -> Result<PayloadParts, DecodeError> {
+        if !self.is_tagged() {
+            return self.decode_positional_parts();
+        }
+        let (_, command, fields): (u8, _, _) = decode(&self.payload)?;
+        let CommandFields { history_epoch, version, request_key } = fields;
+        let (holds_conflicts, adds_no_trade, is_tagged) = (false, false, true);
+        Ok(PayloadParts {
+            command,
+            request_key,
+            holds_conflicts,
+            adds_no_trade,
+            history_epoch,
+            version,
+            is_tagged,
+        })
+    }
+
+    /// The length of what follows the command tells which parts are present.
+    fn decode_positional_parts(&self) -> Result<PayloadParts, DecodeError> {
         let mut remainder = &self.payload[..];
         let command: Command = decode_next(&mut remainder)?;
         let mut history_epoch = None;
@@ -193,13 +244,27 @@ impl SignedCommand {
             }
             _ => request_key = Some(decode(remainder)?),
         }
-        Ok(PayloadParts { command, request_key, holds_conflicts, adds_no_trade, history_epoch })
+        let (version, is_tagged) = (None, false);
+        Ok(PayloadParts {
+            command,
+            request_key,
+            holds_conflicts,
+            adds_no_trade,
+            history_epoch,
+            version,
+            is_tagged,
+        })
     }
 
-    /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.
+    /// Returns whether the payload's variant is [`Command::SubmitTrades`] or, in a tagged payload,
+    /// [`Command::SubmitRows`], without decoding it.
     pub fn is_trade_group(&self) -> bool {
         // The decoder also accepts a variant index that is padded to several bytes.
-        decode_next::<u32>(&mut &self.payload[..]) == Ok(0)
+        let (mut command, index) = match &self.payload[..] {
+            [TAGGED_MARKER, command @ ..] => (command, SUBMIT_ROWS_INDEX),
+            command => (command, 0),
+        };
+        decode_next(&mut command) == Ok(index)
     }
 }
 
@@ -208,15 +273,36 @@ mod tests {
     use super::*;
     use crate::{MemberId, TradeDate};
 
+    fn build_command(payload: Bytes) -> SignedCommand {
+        let signer = Principal::Member(MemberId(0));
+        SignedCommand { signer, sequence: 1, payload, signature: Signature([0; 64]) }
+    }
+
+    #[test]
+    fn tagged_payload_has_only_the_fields_that_are_set_and_needs_later_rules() {
+        let command = Command::SubmitRows(crate::RowGroup::pack(TradeDate(1), 0, [].iter()));
+        let plain = SignedCommand::encode_tagged_payload(&command, &CommandFields::default());
+        assert_eq!(plain.len(), 1 + encode(&command).len());
+        assert!(build_command(plain).is_trade_group());
+
+        let fields = CommandFields {
+            history_epoch: Some(HistoryEpochId(0)),
+            version: Some(RequestVersion(7)),
+            request_key: Some(RequestKey::new(b"key", &1)),
+        };
+        let signed =
+            build_command(SignedCommand::encode_tagged_payload(&Command::ReportReady, &fields));
+        let parts = signed.decode_parts().unwrap();
+        let PayloadParts { history_epoch, version, request_key, .. } = parts;
+        assert_eq!(CommandFields { history_epoch, version, request_key }, fields);
+        assert_eq!(parts.get_required_rules(), Capability::TaggedPayloads.first_rules());
+        assert!(!signed.is_trade_group());
+    }
+
     #[test]
     fn recognises_a_trade_group_whose_variant_index_is_padded() {
         let command = Command::SubmitTrades(TradeGroup::pack(TradeDate(1), std::iter::empty()));
-        let signed = SignedCommand {
-            signer: Principal::Member(MemberId(0)),
-            sequence: 1,
-            payload: [&[0x80], &encode(&command)[..]].concat().into(),
-            signature: Signature([0; 64]),
-        };
+        let signed = build_command([&[0x80], &encode(&command)[..]].concat().into());
         assert_eq!(signed.decode_command(), Ok(command));
         assert!(signed.is_trade_group());
     }

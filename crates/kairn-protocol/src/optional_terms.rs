@@ -1,0 +1,101 @@
+//! The terms that a plain trade lacks, and the digests of a trade's terms.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, TaggedFields, Trade, TradeDate, TradeId, TradeKey, tagged::define_tagged_fields,
+    trade::hash_short_message,
+};
+
+define_tagged_fields! {
+    /// Both parties must submit equal values. See `journal/rules-6.md`, "The business day".
+    pub struct OptionalTerms {
+        1 => pub settlement_date: Option<TradeDate>,
+        2 => pub kind: TradeKind,
+        /// An earlier trade of the same two parties, which must settle first.
+        3 => pub after: Option<(TradeDate, TradeId)>,
+        4 => pub allows_partial: bool,
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TradeKind {
+    /// Delivery versus payment.
+    #[default]
+    Dvp,
+    /// Securities only.
+    Free,
+    /// Cash only.
+    Payment,
+}
+
+/// 128 bits of a hash of a trade's parties and terms, without its number, date and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TermsDigest(pub [u8; 16]);
+
+/// 64 bits of a hash of a trade's date, id, parties and terms; see [`crate::Row::Match`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchDigest(pub [u8; 8]);
+
+impl Trade {
+    pub fn compute_terms_digest(&self, optional: Option<&OptionalTerms>) -> TermsDigest {
+        TermsDigest(self.hash_terms(TradeDate(0), TradeKey(0), optional).to_le_bytes())
+    }
+
+    #[inline]
+    pub fn compute_match_digest(
+        &self,
+        trade_date: TradeDate,
+        key: TradeKey,
+        optional: Option<&OptionalTerms>,
+    ) -> MatchDigest {
+        MatchDigest((self.hash_terms(trade_date, key, optional) as u64).to_le_bytes())
+    }
+
+    #[inline]
+    fn hash_terms(&self, date: TradeDate, key: TradeKey, optional: Option<&OptionalTerms>) -> u128 {
+        let parties = u64::from(self.buyer.0) << 16 | u64::from(self.seller.0);
+        let names = u64::from(self.instrument.0) << 32 | parties;
+        let words =
+            [key.0 as u64, (key.0 >> 64) as u64, date.0.into(), names, self.quantity, self.amount];
+        let words = words.map(u64::to_le_bytes);
+        match optional.filter(|terms| !terms.is_empty()) {
+            None => hash_short_message(words.as_flattened(), size_of_val(&words)),
+            Some(terms) => {
+                let digest = Digest::hash_value("kairn optional terms", &(words, terms));
+                u128::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::{AssetId, MemberId, TradeNumber};
+
+    #[test]
+    fn every_term_changes_the_digests_and_the_number_does_not() {
+        let (buyer, seller) = (MemberId(1), MemberId(2));
+        let trade = Trade { quantity: 3, amount: 4, buyer, seller, ..Trade::default() };
+        let partial = OptionalTerms { allows_partial: true, ..OptionalTerms::default() };
+        let variants = [
+            (trade, None),
+            (trade, Some(&partial)),
+            (Trade { buyer: seller, seller: buyer, ..trade }, None),
+            (Trade { quantity: 4, amount: 3, ..trade }, None),
+            (Trade { instrument: AssetId(1), ..trade }, None),
+        ];
+        let digests = variants.map(|(trade, terms)| trade.compute_terms_digest(terms));
+        assert_eq!(BTreeSet::from(digests).len(), variants.len());
+        let renumbered = Trade { number: TradeNumber(9), ..trade };
+        assert_eq!(renumbered.compute_terms_digest(Some(&OptionalTerms::default())), digests[0]);
+
+        let ids = [(1, 1), (1, 2), (2, 1)];
+        let digests = ids
+            .map(|(date, key)| trade.compute_match_digest(TradeDate(date), TradeKey(key), None).0);
+        assert_eq!(BTreeSet::from(digests).len(), ids.len());
+    }
+}

@@ -1,0 +1,122 @@
+//! The final result of each row of a [`crate::RowGroup`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DecodeError, TradeNumber, TradeRejection, decode_sequence, encode_into,
+    row_group::{apply_change, compute_change},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowResult {
+    Accepted {
+        number: TradeNumber,
+        is_unmatched: bool,
+    },
+    /// The trade exists with equal terms. If it waited for this submitter, it is now matched.
+    Duplicate(TradeNumber),
+    Rejected(TradeRejection),
+    /// The row had no effect, and never will. Its node sends it again in a later group.
+    Deferred(Deferral),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Deferral {
+    #[error("the collecting batch holds max_batch_trades")]
+    BatchFull,
+    #[error("the submitter has max_pending_trades unsettled")]
+    PendingQuota,
+    #[error("the submitter has a quarter of max_pending_trades unsettled with this counterparty")]
+    PairQuota,
+    /// For a [`crate::Row::Match`]. Send the row with its id and terms.
+    #[error("the trade is not among the recent unmatched trades")]
+    TermsNeeded,
+}
+
+/// One byte for an accepted row, and about four for a duplicate.
+#[derive(Serialize, Deserialize)]
+enum EncodedResult {
+    Accepted,
+    AcceptedUnmatched,
+    /// The change from the previous duplicate's number, or from `first_number`.
+    Duplicate(i64),
+    Rejected(TradeRejection),
+    Deferred(Deferral),
+}
+
+/// The accepted rows have consecutive numbers from `first_number`, whose batch is the accepting one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowResults {
+    pub first_number: TradeNumber,
+    results: Bytes,
+}
+
+impl RowResults {
+    /// The accepted rows of `results` must have consecutive numbers from `first_number`.
+    pub fn new(first_number: TradeNumber, results: &[RowResult]) -> Self {
+        let (mut next_number, mut last_duplicate) = (first_number.0, first_number.0);
+        let mut bytes = Vec::with_capacity(results.len() * 2);
+        for result in results {
+            let encoded = match *result {
+                RowResult::Accepted { number, is_unmatched } => {
+                    assert_eq!(number.0, next_number, "accepted rows have consecutive numbers");
+                    next_number += 1;
+                    if is_unmatched {
+                        EncodedResult::AcceptedUnmatched
+                    } else {
+                        EncodedResult::Accepted
+                    }
+                }
+                RowResult::Duplicate(number) => {
+                    EncodedResult::Duplicate(compute_change(&mut last_duplicate, number.0))
+                }
+                RowResult::Rejected(rejection) => EncodedResult::Rejected(rejection),
+                RowResult::Deferred(deferral) => EncodedResult::Deferred(deferral),
+            };
+            encode_into(&encoded, &mut bytes);
+        }
+        Self { first_number, results: bytes.into() }
+    }
+
+    /// Returns one result per row, in order. An error ends the iteration.
+    pub fn iter(&self) -> impl Iterator<Item = Result<RowResult, DecodeError>> {
+        let (mut next_number, mut last_duplicate) = (self.first_number.0, self.first_number.0);
+        decode_sequence(&self.results).map(move |encoded| {
+            Ok(match encoded? {
+                accepted @ (EncodedResult::Accepted | EncodedResult::AcceptedUnmatched) => {
+                    let number = TradeNumber(next_number);
+                    next_number = next_number.saturating_add(1);
+                    let is_unmatched = matches!(accepted, EncodedResult::AcceptedUnmatched);
+                    RowResult::Accepted { number, is_unmatched }
+                }
+                EncodedResult::Duplicate(change) => {
+                    RowResult::Duplicate(TradeNumber(apply_change(&mut last_duplicate, change)))
+                }
+                EncodedResult::Rejected(rejection) => RowResult::Rejected(rejection),
+                EncodedResult::Deferred(deferral) => RowResult::Deferred(deferral),
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn results_are_decoded_as_they_were_encoded() {
+        let results = [
+            RowResult::Duplicate(TradeNumber(3)),
+            RowResult::Accepted { number: TradeNumber(900), is_unmatched: true },
+            RowResult::Rejected(TradeRejection::SelfTrade),
+            RowResult::Accepted { number: TradeNumber(901), is_unmatched: false },
+            RowResult::Duplicate(TradeNumber(901)),
+            RowResult::Deferred(Deferral::PairQuota),
+        ];
+        let decoded: RowResults =
+            decode(&encode(&RowResults::new(TradeNumber(900), &results))).unwrap();
+        assert_eq!(decoded.iter().collect::<Result<Vec<_>, _>>(), Ok(results.to_vec()));
+    }
+}
