@@ -32,8 +32,10 @@ row ──▶ accepted ──▶ unmatched ── match ──▶ | ──▶ pa
 - An eligible trade can be parked again until `CloseFunding` selects it. If its batch has frozen, the frozen positions stay, and the close withdraws it.
 - A cancellation takes effect when it is complete. The statement of the batch that is then collecting lists it.
 
-A member derives all of this from the order of events in its stream, so a call does not list the trades that joined. A statement certifies two digests: the terms of the
-trades that the batch accepted, as before, and the numbers of those that joined it.
+**Calls and statements keep their types.** A call lists the batch's own trades that are not in it, and the earlier ones that join it. A statement keeps its rule: each trade that the batch
+accepted, or that is in `retried`, has settled unless `rolled` lists it. So the batch that accepts a parked trade lists it once, with its reason, and no later batch does. The member API's `settled` event, the daily
+statement and `kairn verify` then keep their meaning, and the books need no copy of the rules of eligibility. The first design let members derive the joined trades from the order of their events, and certified a digest
+of them. That saved about two bytes for each late trade, and would have changed every reader of a statement. Shortfalls leave the statement: the node computes them, and the exact reason, with `explain_rolls`.
 
 ## Stages
 
@@ -41,12 +43,13 @@ trades that the batch accepted, as before, and the numbers of those that joined 
 provided that flow control bounds the queue between them by memory, and not by one second of trades, and that a member node does not take a close for its own lag.
 
 - **A conflicting row no longer waits for `Settlement`.** Its result is `ConflictingTerms`, and the stream then says whether it held the trade. Only that row's caller waits for the books.
-- **Data flows back at `Settle` only.** `Admission` takes the unsettled totals of each agreement from its own replica's close, and checks them against the certified digest. Under rules 5 they travel in the
+- **Data flows back at `Settle` only.** `Admission` frees each agreement's limit from its own replica's close, by the totals of the trades that became final. They follow from the certified result, and the snapshot's digest covers them. Under rules 5 they travel in the
   entry, which in a market lists tens of thousands of pairs on the path to finality, and limits the number of members. A majority, and the leader, have the result when `Settle` is proposed, so only a replica that is already behind waits.
 - **`Settlement` applies entries in order, and its threads work on caches.** Collecting appends to a list. The pool nets that list, and prepares the close during funding. A third stage that collects N + 1 while N
   closes was rejected: holds and deposits arrive every few milliseconds and need the close's result, and events are published in log order, so it would wait anyway. If a measurement shows N + 1 suffering, revisit this.
 
-`Settlement` has a shared core (register, deposits, caps, the funding switch) and one *book* of trades, which is either the legacy book or that of rules 6. The same holds for the trade path of `Admission`.
+`Settlement` is either the frozen implementation of rules 1 to 5 or the current one, and the two share the register and the covers. `Admission` shares everything but its trade path. Branches in one
+implementation were rejected: nearly every line of the old close would have had one, and each later feature would have risked the replay of stored logs.
 
 ## Ordered streams
 
@@ -83,7 +86,8 @@ A reorder buffer in the ledger would need no cursor, but its commands would be s
 
 ## Matching
 
-`Admission` keeps the unmatched trades in a table, with their keys and terms. It looks there before the trade-id index, so a match reads no file. A matched trade goes to `Settlement` once.
+`Admission` keeps the recent unmatched trades in a table by number, with their terms. A matched trade goes to `Settlement` once. A full row finds the number in the trade-id index. When the index writes its newest
+records to a file, it keeps those in memory for which `Admission::is_match_expected` holds, so a match reads no file, and the ledger needs no second table by key.
 
 - **A match by number.** A node that has already received the counterparty's trade, and has a row with equal terms, sends only the number and 64 bits of a digest of the date, id and terms: about 12 bytes instead of 37, and no lookup by id.
   The digest keeps one wrong replica from making a member match terms that it never had. If the table lacks the trade, the row is deferred, and the node sends it whole. No node waits for the counterparty's event.
@@ -100,7 +104,7 @@ Keeping only the index's 64-bit summary of an unmatched trade, and taking the te
 Each request of a back office has a **version**: its order token, which is the node epoch and a counter. A request without a token gets one on arrival. Commands carry it, and a group carries one for each run of rows. The
 ledger keeps the highest version of each setting, so the result does not depend on the order of arrival, on the stream, or on which node sent it.
 
-One command holds, releases, disputes or cancels a list of trades. Each is named by its date and key, and by its number if the node knows it. A number alone finds a trade whose date has left the index.
+One command holds, releases, disputes or cancels a list of trades. Each is named by its number if the node knows it, and otherwise by its date and key. A number also finds a trade whose date has left the index.
 
 The **instruction record** of a party and trade has these fields. `Admission` keeps it by date and key until the trade is accepted, and `Settlement` by number until the trade is final.
 
@@ -114,7 +118,7 @@ The **instruction record** of a party and trade has these fields. `Admission` ke
 A party holds the trade if its hold is set, or if it has disputed it and no later release names the trade's terms. Every update is a maximum, so all of them commute: that removes F251, F298, the 409 `conflicts_with_release`,
 and a release's wait for queued rows. Compare-and-swap was rejected because a client would have to read before each write, and a row that waits cannot be compared again.
 
-- **Standing caps** keep their increases apart, by version, and a debit draws the oldest first. A revocation takes only the increases before it, and a later-arriving increase from before it is superseded (F288). Past 64 increases of one cap, the oldest two merge under the older version.
+- **Standing caps** keep their increases apart, by version, and a debit draws the oldest first. A revocation takes only the increases before it, and a later-arriving increase from before it is superseded (F288). The ledger remembers the last 64 increases of a cap, and a revocation takes any before those.
 - Agreements, batch caps and the funding switch compare versions where rules 5 compare sequences.
 - The node keeps the version of its own submission with each pending trade, so a delayed cancellation is superseded however many rows follow it. Its only table of requests is that of rejected ids.
 - A row that a node takes before it has claimed an epoch gets its version at the claim. In doubt it therefore holds a released trade, and never lets a disputed one settle.
@@ -153,12 +157,12 @@ A value has a positional head, which never changes, and then *tagged fields* (`k
 
 | Value | Its tagged fields |
 |---|---|
-| a command's payload | follow the command, to the end of the payload |
+| a command's payload | follow the command, to the end of the payload. One marker byte tells this form from the positional one. |
 | a row | follow the terms, if a spare bit of the side's byte says so |
 | an event, a statement | follow it, to the end of its frame |
-| a nested value, such as the parameters | have a length before them, which is one byte |
+| a nested value, such as the parameters | end with a zero byte |
 
-Decoding is strict: tags ascend, and an unknown tag, a default value or a padded integer is an error. Replicas must agree on every byte, and must not skip a term that changes a trade's meaning. Protocol Buffers would be a second codec, with
+Decoding is strict: tags ascend, and an unknown tag or a default value is an error. Replicas must agree on every byte, and must not skip a term that changes a trade's meaning. Protocol Buffers would be a second codec, with
 untyped ids, and skip unknown fields, so each use would need the same check on top.
 
 ## The activation
@@ -181,3 +185,16 @@ successive snapshots share, and its history keeps the new rows.
 | Trades roll strictly by age. | See [close.md](close.md). | More value settles, and no trade starves. |
 | A quota refuses a whole group. | It defers single rows. | One counterparty's quota delays no other. |
 | Members upgrade at any time. | They switch at the activation. | One outbox, without the bugs of the old one. |
+
+## What is built
+
+No released build activates these rules: `Rules::NEWEST` is 5, so no replica reports them. The ledger's tests run them from a genesis, and across an activation.
+
+| Part | State |
+|---|---|
+| Encoding, rows, results, instruction records | built, in `kairn-protocol` |
+| Ordered streams, deferrals, matching, instructions, versioned caps, the default agreement, the migration | built, in `kairn-ledger` |
+| The close, with calls, statements and snapshots | built, in `kairn-netting` and `kairn-ledger` |
+| The replica: final totals at `Settle`, the leader's order, dates, the refusal of old nodes, pinned index records, history tables, snapshot pages in files | not built |
+| The member's books and outbox, the auditor, the checker, scenarios | not built |
+| Statement bodies at `CloseFunding`, the lease, the business day, asset servicing | not built. A row with optional terms is rejected. |

@@ -36,6 +36,9 @@ impl Auditor {
         let command = command.ok_or(to_violation("its payload is malformed"))?;
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let capability = match command {
+            _ if decoded.recorded.command.is_tagged() => Some(Capability::TaggedPayloads),
+            Command::SubmitRows(_) | Command::InstructTrades(_) => Some(Capability::OrderedStreams),
+            Command::SetDefaultAgreement(_) => Some(Capability::DefaultAgreement),
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
             }

@@ -13,8 +13,15 @@ use tokio::time::Instant;
 use crate::ReplySummary;
 
 /// Each is exported from the start, so that a first refusal shows as an increase.
-const REFUSAL_LABELS: [&str; 6] =
-    ["batch_full", "pending_quota", "overloaded", "no_majority", "disk_full", "ledger_date_behind"];
+const REFUSAL_LABELS: [&str; 7] = [
+    "batch_full",
+    "pending_quota",
+    "overloaded",
+    "no_majority",
+    "disk_full",
+    "ledger_date_behind",
+    "out_of_order",
+];
 
 /// Refusals with no longer gap form a series, and a series that is longer is an outage.
 const REFUSAL_SERIES_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,6 +35,7 @@ fn get_refusal_index(refusal: Refusal) -> usize {
         Refusal::NoMajority => 3,
         Refusal::DiskFull => 4,
         Refusal::LedgerDateBehind { .. } => 5,
+        Refusal::OutOfOrder { .. } => 6,
     }
 }
 

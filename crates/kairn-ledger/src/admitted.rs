@@ -2,11 +2,15 @@
 
 use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Capability, Certificate,
-    CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, MemberId, Outcome, Principal,
-    PublicKey, ReplicaKey, Rules, SignedCommand, TradeAcks, TradeDate, TradeKey, TradeNumber,
+    CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, InstructionOutcome, MemberId,
+    Outcome, Principal, PublicKey, ReplicaKey, RowResult, Rules, SignedCommand, TradeAcks,
+    TradeDate, TradeKey, TradeNumber,
 };
 
-use crate::prepare::PreparedGroup;
+use crate::{
+    book_change::{BookChange, PartyInstruction},
+    prepare::{PreparedGroup, PreparedRowGroup, RowContent, RowTerms},
+};
 
 /// The answer to one command of an entry. Each command gets exactly one, from either stage.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,21 +30,36 @@ pub struct AdmittedEntry(pub(crate) AdmittedBody);
 impl AdmittedEntry {
     /// Returns the number of trade rows, as a measure of the entry's size in a queue.
     pub fn count_trades(&self) -> usize {
-        self.iter_groups().map(|group| group.rows.len()).sum()
+        let row_counts = self.iter_admitted_rows().map(|rows| rows.results.len());
+        self.iter_groups().map(|group| group.rows.len()).chain(row_counts).sum()
     }
 
     /// Returns the counterparty of each trade that this entry accepted under a matched agreement.
     pub fn iter_unmatched_counterparties(&self) -> impl Iterator<Item = MemberId> {
         let rows = self.iter_groups().flat_map(|group| group.rows.iter().flatten());
-        rows.filter(|row| row.is_unmatched).map(|row| row.terms.counterparty)
+        let accepted = self.iter_admitted_rows().flat_map(AdmittedRows::iter_accepted);
+        let terms = rows.filter(|row| row.is_unmatched).map(|row| row.terms);
+        terms
+            .chain(accepted.filter(|it| it.is_unmatched).map(|it| it.row.terms))
+            .map(|it| it.counterparty)
+    }
+
+    fn get_commands(&self) -> &[AdmittedCommand] {
+        match &self.0 {
+            AdmittedBody::Commands(commands) => commands,
+            _ => &[],
+        }
+    }
+
+    fn iter_admitted_rows(&self) -> impl Iterator<Item = &AdmittedRows> {
+        self.get_commands().iter().filter_map(|command| match &command.action {
+            Action::Decided(_, Effect::Rows(rows)) => Some(&**rows),
+            _ => None,
+        })
     }
 
     fn iter_groups(&self) -> impl Iterator<Item = &PreparedGroup> {
-        let commands = match &self.0 {
-            AdmittedBody::Commands(commands) => &commands[..],
-            _ => &[],
-        };
-        commands.iter().filter_map(|command| match &command.action {
+        self.get_commands().iter().filter_map(|command| match &command.action {
             Action::Decided(_, Effect::Trades(_, group))
             | Action::Conflicts(ConflictingGroup { group, .. }) => Some(group),
             _ => None,
@@ -80,6 +99,9 @@ pub(crate) struct AdmittedFreeze {
     pub activated_rules: Option<u32>,
     /// Whether the batch collected its trades under rules 4 or later.
     pub certifies_trades: bool,
+    pub rules: Rules,
+    /// From rules 6: the unmatched trades that have waited too long for `Admission` to keep them.
+    pub hand_overs: Vec<BookChange>,
 }
 
 /// How one batch retries rolled trades before rules 4.
@@ -127,13 +149,15 @@ pub(crate) struct AdmittedCommand {
     pub signed: SignedCommand,
     pub digest: Digest,
     pub rules: Rules,
+    /// See [`kairn_protocol::CommandFields::version`].
+    pub version: u64,
     pub action: Action,
 }
 
 impl AdmittedCommand {
-    /// Returns the sequence, if the rules order commands by it.
+    /// Returns the version, if the rules order commands.
     pub fn get_ordered_sequence(&self) -> Option<u64> {
-        self.rules.has(Capability::CommandOrder).then_some(self.signed.sequence)
+        self.rules.has(Capability::CommandOrder).then_some(self.version)
     }
 
     pub fn build_reply(&self, outcome: Outcome) -> Reply {
@@ -165,6 +189,9 @@ pub(crate) enum Effect {
     None,
     /// A submitter's group. The outcome tells which rows were accepted.
     Trades(MemberId, PreparedGroup),
+    Rows(Box<AdmittedRows>),
+    /// From rules 6: whether the member's node implements the active rules.
+    SetUpgraded(MemberId, bool),
     /// The signing keys of new members, in order of id.
     AdmitMembers {
         keys: Vec<PublicKey>,
@@ -190,6 +217,42 @@ pub(crate) enum Request {
     Instruct(MemberId, TradeNumber, Instruction),
     InstructEach(MemberId, Vec<TradeNumber>, Instruction),
     RequireMatch(MemberId, Vec<TradeNumber>),
+    InstructTrades { hand_overs: Vec<BookChange>, items: Vec<RoutedInstruction> },
+}
+
+#[derive(Debug)]
+pub(crate) enum RoutedInstruction {
+    Decided(InstructionOutcome),
+    /// `Settlement` decides the outcome.
+    Forwarded(PartyInstruction),
+}
+
+/// A group of rules 6 that applied.
+#[derive(Debug)]
+pub(crate) struct AdmittedRows {
+    pub submitter: MemberId,
+    pub group: PreparedRowGroup,
+    /// One for each row.
+    pub results: Vec<RowResult>,
+    /// In the order of the rows that caused them.
+    pub changes: Vec<BookChange>,
+}
+
+pub(crate) struct AcceptedRow<'a> {
+    pub row: &'a RowTerms,
+    pub number: TradeNumber,
+    pub is_unmatched: bool,
+}
+
+impl AdmittedRows {
+    pub fn iter_accepted(&self) -> impl Iterator<Item = AcceptedRow<'_>> {
+        self.group.rows.iter().zip(&self.results).filter_map(|pair| match pair {
+            (RowContent::Terms(row), &RowResult::Accepted { number, is_unmatched }) => {
+                Some(AcceptedRow { row, number, is_unmatched })
+            }
+            _ => None,
+        })
+    }
 }
 
 /// A group with rows that may hold a trade. Only `Settlement` knows whether they do.

@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 
 use kairn_protocol::{
-    Attestation, Certificate, Command, Entry, EventBuffer, Genesis, LogIndex, Outcome, Principal,
-    SecretKey, SettleEntry, Signature, SignedCommand, TradeDate, TradeKey, TradeRecord, encode,
+    Attestation, Capability, Certificate, Command, CommandFields, Entry, EventBuffer, Genesis,
+    LogIndex, Outcome, Principal, SecretKey, SettleEntry, Signature, SignedCommand, TradeDate,
+    TradeKey, TradeRecord, encode,
 };
 
 use crate::{
@@ -65,10 +66,15 @@ impl Ledger {
     /// [`PreparedEntry::lookups`]. `matches` answers those, and the caller stores the returned records.
     pub fn apply_with_matches(
         &mut self,
-        prepared: PreparedEntry,
+        mut prepared: PreparedEntry,
         matches: &[Option<TradeRecord>],
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<(SettlementOutput, NewRecords), Diverged> {
+        if self.admission.find_awaited_close(&prepared).is_some() {
+            prepared.set_final_totals(
+                self.settlement.get_final_totals().expect("both stages have closed the batch"),
+            );
+        }
         self.log_index += 1;
         let find_records = |keys: &_| Ok::<_, Infallible>(self.index.find_records(keys));
         let Ok(mut admission_output) =
@@ -90,7 +96,10 @@ impl Ledger {
         let unsigned = SignedCommand {
             signer,
             sequence: self.admission.get_next_sequence(signer),
-            payload: encode(command).into(),
+            payload: match self.admission.get_active_rules().has(Capability::TaggedPayloads) {
+                true => SignedCommand::encode_tagged_payload(command, &CommandFields::default()),
+                false => encode(command).into(),
+            },
             signature: Signature([0; 64]),
         };
         let entry = Entry::Commands(vec![unsigned]);

@@ -9,14 +9,15 @@
 //!    acknowledges trades, so it never waits for netting.
 //! 3. [`Settlement::apply`] owns the register, authorisations and rolled trades, and emits events.
 //!
-//! Data flows one way. What `Admission` needs back returns through the log, in the certified
-//! `Settle` entry. [`Ledger`] runs all three steps on the calling thread.
+//! Data flows back only at `Settle`: in that entry before rules 6, and then as [`FinalTotals`].
+//! [`Ledger`] runs all three steps on the calling thread.
 //!
 //! Bad input gets a typed rejection and changes nothing. A panic means a violated invariant, and
 //! must stop the process. `docs/commands.md` lists the rules of each command.
 
 mod admission;
 mod admitted;
+mod book_change;
 mod directory;
 mod index_keys;
 mod ledger;
@@ -27,9 +28,11 @@ mod prepare;
 mod sequence_window;
 mod settlement;
 mod snapshot;
+mod trade_map;
 
 pub use admission::{Admission, AdmissionOutput};
 pub use admitted::{AdmittedEntry, Reply};
+pub use book_change::FinalTotals;
 pub use directory::{Directory, InvalidGenesis};
 pub use index_keys::{find_member_trade, find_request_index};
 pub use ledger::Ledger;

@@ -1,18 +1,21 @@
 //! The stateless work on a log entry, which can run on any thread ahead of `Admission`.
 
-use std::hash::BuildHasher;
+mod rows;
+
+use std::{hash::BuildHasher, sync::Arc};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
     BatchId, Capability, Command, Digest, Entry, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    PayloadParts, PublicKey, Rejection, Rules, SettleEntry, Signature, SignedCommand, TradeDate,
-    TradeGroup, TradeId, TradeKey, TradeTerms,
+    PayloadParts, Principal, PublicKey, Rejection, RequestVersion, Rules, SettleEntry, Signature,
+    SignedCommand, TradeDate, TradeGroup, TradeId, TradeKey, TradeReference, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
     verify_signatures,
 };
 
+pub(crate) use self::rows::{PreparedRowGroup, RowContent, RowTerms};
 use crate::{
-    Directory,
+    Directory, FinalTotals,
     index_keys::{ContentHash, compute_reference_key, compute_request_key},
 };
 
@@ -42,6 +45,13 @@ impl PreparedEntry {
     pub fn lookups(&self) -> &[(TradeDate, TradeKey)] {
         &self.lookups
     }
+
+    /// Gives a `Settle` the totals that [`crate::Admission::find_awaited_close`] asks for.
+    pub fn set_final_totals(&mut self, totals: Arc<FinalTotals>) {
+        if let PreparedBody::Settle(_, final_totals) = &mut self.body {
+            *final_totals = Some(totals);
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -49,7 +59,7 @@ pub(crate) enum PreparedBody {
     Commands(Vec<PreparedCommand>),
     Freeze { batch_id: BatchId, time_ms: u64 },
     CloseFunding { batch_id: BatchId },
-    Settle(Box<SettleEntry>),
+    Settle(Box<SettleEntry>, Option<Arc<FinalTotals>>),
     BeginEpoch { id: HistoryEpochId, first_index: LogIndex, last_settled: BatchId },
     ReportDate(TradeDate),
 }
@@ -79,6 +89,11 @@ impl PreparedCommand {
         self.payload = Err(Rejection::Invalid(UNDECODABLE_PAYLOAD.to_owned()));
     }
 
+    /// Leaves a discarded payload.
+    pub fn take_payload(&mut self) -> Result<Payload, Rejection> {
+        std::mem::replace(&mut self.payload, Err(Rejection::Invalid(String::new())))
+    }
+
     /// Returns the command, unless it is a trade group or malformed.
     pub fn get_command(&self) -> Option<&Command> {
         match &self.payload {
@@ -105,7 +120,8 @@ impl PreparedCommand {
 #[derive(Debug)]
 pub(crate) enum Payload {
     Trades(PreparedGroup),
-    /// Any command but `SubmitTrades`.
+    Rows(PreparedRowGroup),
+    /// Any command but a trade group.
     Other(Box<OtherCommand>),
 }
 
@@ -114,6 +130,7 @@ impl Payload {
     pub fn get_history_epoch(&self) -> Option<HistoryEpochId> {
         match self {
             Self::Trades(group) => group.history_epoch,
+            Self::Rows(group) => group.history_epoch,
             Self::Other(command) => command.history_epoch,
         }
     }
@@ -126,6 +143,18 @@ pub(crate) struct OtherCommand {
     pub history_epoch: Option<HistoryEpochId>,
     /// One for each row of a `DepositOnce`.
     pub references: Vec<PermanentLookup>,
+    /// For each [`TradeReference::Id`] of an `InstructTrades`, its index in [`PreparedEntry::lookups`].
+    pub id_lookups: Vec<u32>,
+    pub version: Option<RequestVersion>,
+}
+
+impl OtherCommand {
+    /// Returns what orders the command against others of its subject. Only members have versions.
+    pub fn get_version(&self, signer: Principal, sequence: u64) -> u64 {
+        self.version
+            .filter(|_| matches!(signer, Principal::Member(_)))
+            .map_or(sequence, |version| version.0)
+    }
 }
 
 /// One use of a request key or of a deposit reference.
@@ -225,7 +254,7 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
     let body = match entry {
         Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
         Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
-        Entry::Settle(settle) => PreparedBody::Settle(settle),
+        Entry::Settle(settle) => PreparedBody::Settle(settle, None),
         Entry::BeginEpoch { id, first_index, last_settled } => {
             PreparedBody::BeginEpoch { id, first_index, last_settled }
         }
@@ -270,7 +299,9 @@ fn decode_payload(
         return (Rules::FIRST, Err(UNDECODABLE_PAYLOAD.to_owned()));
     };
     let (request_key, required_rules) = (parts.get_effective_key(), parts.get_required_rules());
-    let PayloadParts { command, holds_conflicts, adds_no_trade, history_epoch, .. } = parts;
+    let PayloadParts { command, holds_conflicts, adds_no_trade, history_epoch, version, .. } =
+        parts;
+    let mut id_lookups = Vec::new();
     let deposits = match &command {
         Command::SubmitTrades(group) => {
             let trade_date = group.trade_date;
@@ -282,6 +313,18 @@ fn decode_payload(
                 history_epoch,
             });
             return (required_rules, group.map(Payload::Trades));
+        }
+        Command::SubmitRows(group) if let Principal::Member(submitter) = signed.signer => {
+            let add_lookup = |date, key| table.insert(date, key);
+            let group = PreparedRowGroup::decode(group, submitter, history_epoch, add_lookup);
+            return (required_rules, group.map(Payload::Rows));
+        }
+        Command::InstructTrades(items) => {
+            id_lookups.extend(items.iter().filter_map(|(reference, _)| match *reference {
+                TradeReference::Id(date, key) => Some(table.insert(date, key)),
+                TradeReference::Number(_) => None,
+            }));
+            &[]
         }
         Command::DepositOnce(deposits) => &deposits[..],
         _ => &[],
@@ -310,6 +353,8 @@ fn decode_payload(
             request_key,
             history_epoch,
             references,
+            id_lookups,
+            version,
         }))),
     )
 }

@@ -4,7 +4,8 @@
 //! sequences span many frames, so neither side holds a second copy of the state.
 //!
 //! Format 2 is format 1 followed by [`Sections`]. A state without any section is written in format 1,
-//! because replicas of different releases must agree on a snapshot's digest.
+//! because replicas of different releases must agree on a snapshot's digest. Format 3 starts with rules 6:
+//! it always has the sections, and further frames follow them.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +17,8 @@ use kairn_protocol::{decode, decode_sequence, encode, encode_into};
 use serde::{Serialize, de::DeserializeOwned};
 
 const FORMAT_WITHOUT_SECTIONS: u32 = 1;
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_WITH_SECTIONS: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// A frame of a sequence ends with the first item that takes it to this size.
 const FRAME_BYTES: usize = 64 * 1024;
 
@@ -50,20 +52,29 @@ impl Sections {
 pub(crate) struct SnapshotWriter<'a> {
     writer: &'a mut dyn Write,
     sections: Sections,
+    format: u32,
 }
 
 impl<'a> SnapshotWriter<'a> {
-    pub fn new(writer: &'a mut dyn Write, magic: &[u8; 8], sections: Sections) -> io::Result<Self> {
+    pub fn new(
+        writer: &'a mut dyn Write,
+        magic: &[u8; 8],
+        sections: Sections,
+        is_format_3: bool,
+    ) -> io::Result<Self> {
         writer.write_all(magic)?;
-        let format = if sections.0.is_empty() { FORMAT_WITHOUT_SECTIONS } else { FORMAT_VERSION };
+        let format = match (is_format_3, sections.0.is_empty()) {
+            (true, _) => FORMAT_VERSION,
+            (false, true) => FORMAT_WITHOUT_SECTIONS,
+            (false, false) => FORMAT_WITH_SECTIONS,
+        };
         writer.write_all(&format.to_le_bytes())?;
-        Ok(Self { writer, sections })
+        Ok(Self { writer, sections, format })
     }
 
-    /// Writes the sections.
-    pub fn finish(mut self) -> io::Result<()> {
+    pub fn write_sections(&mut self) -> io::Result<()> {
         let sections = std::mem::take(&mut self.sections.0);
-        if sections.is_empty() { Ok(()) } else { self.write_items(sections) }
+        if self.format == FORMAT_WITHOUT_SECTIONS { Ok(()) } else { self.write_items(sections) }
     }
 
     pub fn write_value(&mut self, value: &impl Serialize) -> io::Result<()> {
@@ -100,7 +111,7 @@ impl<'a> SnapshotWriter<'a> {
 pub(crate) struct SnapshotReader<'a> {
     reader: &'a mut dyn Read,
     frame: Vec<u8>,
-    has_sections: bool,
+    format: u32,
 }
 
 impl<'a> SnapshotReader<'a> {
@@ -110,10 +121,9 @@ impl<'a> SnapshotReader<'a> {
         if actual_magic != *magic {
             return Err(build_error(format!("magic is not {}", magic.escape_ascii())));
         }
-        let mut reader = Self { reader, frame: Vec::new(), has_sections: false };
+        let mut reader = Self { reader, frame: Vec::new(), format: 0 };
         match reader.read_word()? {
-            FORMAT_WITHOUT_SECTIONS => Ok(reader),
-            FORMAT_VERSION => Ok(Self { has_sections: true, ..reader }),
+            format @ FORMAT_WITHOUT_SECTIONS..=FORMAT_VERSION => Ok(Self { format, ..reader }),
             other => Err(build_error(format!("format is {other}, expected 1 to {FORMAT_VERSION}"))),
         }
     }
@@ -137,9 +147,13 @@ impl<'a> SnapshotReader<'a> {
         Ok(collection)
     }
 
-    /// Reads the end of the snapshot.
-    pub fn read_sections(mut self) -> io::Result<Sections> {
-        let sections = self.has_sections.then(|| self.collect_items::<(String, Bytes), _>());
+    pub fn is_format_3(&self) -> bool {
+        self.format == FORMAT_VERSION
+    }
+
+    pub fn read_sections(&mut self) -> io::Result<Sections> {
+        let sections = (self.format != FORMAT_WITHOUT_SECTIONS)
+            .then(|| self.collect_items::<(String, Bytes), _>());
         Ok(Sections(sections.transpose()?.unwrap_or_default()))
     }
 

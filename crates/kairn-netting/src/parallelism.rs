@@ -32,7 +32,7 @@ impl Parallelism {
     }
 
     /// Applies `function` to each item, and returns the results in the order of `items`.
-    pub(crate) fn map<T: Send, R: Send>(
+    pub fn map<T: Send, R: Send>(
         self,
         items: impl IntoIterator<Item = T>,
         function: impl Fn(T) -> R + Send + Sync,

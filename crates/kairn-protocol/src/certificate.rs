@@ -29,7 +29,8 @@ pub struct BatchResult {
     pub positions_digest: Digest,
     /// The Merkle root of the statements of all members admitted before `Freeze`, by member id.
     pub statements_root: Digest,
-    /// See [`compute_backlog_digest`].
+    /// See [`compute_backlog_digest`]. From rules 6, it is a salted digest of the close's decision, which
+    /// determines the next backlog.
     pub backlog_digest: Digest,
     /// The replicas that sign the next batch, in ascending order of id.
     pub next_signers: Vec<ReplicaKey>,

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, EncodedPositions,
-    FundingCall, HistoryEpoch, LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId,
-    TradeDate, TradeId, TradeNumber, TradeTerms, decode, decode_sequence, encode_into,
-    trade::serialize_bytes,
+    FundingCall, HistoryEpoch, LogIndex, MemberId, OptionalTerms, Outcome, PublicKey,
+    SignedCommand, StreamId, TradeDate, TradeId, TradeNumber, TradeTerms, decode, decode_sequence,
+    encode_into, trade::serialize_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,23 @@ pub enum Event {
     /// Member stream, from rules 5: the member held the id of `trade`, which has just been accepted,
     /// and now holds the trade.
     IdHoldApplied { trade: TradeNumber },
+    /// Member stream, from rules 6, in place of `TradeReceived`.
+    CounterpartySubmitted(SubmissionNotice),
+    /// Member stream, from rules 6: whether the trades of `member` can be eligible. They cannot while it
+    /// is suspended, nor from the activation of the rules until its node reports them.
+    AvailabilityChanged { member: MemberId, is_available: bool },
+}
+
+/// A trade that another member submitted. `terms` are from the receiver's side.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmissionNotice {
+    pub number: TradeNumber,
+    pub trade_date: TradeDate,
+    pub trade_id: TradeId,
+    pub terms: TradeTerms,
+    /// Whether the trade waits for the receiver's own submission.
+    pub is_unmatched: bool,
+    pub optional_terms: OptionalTerms,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

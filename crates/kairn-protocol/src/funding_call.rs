@@ -17,6 +17,10 @@ pub struct Position {
 ///
 /// The member's trades in the batch are those that the batch acknowledged, and the carried ones or,
 /// before rules 4, `retried`.
+///
+/// From rules 6, `positions` is the net of the trades that join the batch: those that it acknowledged,
+/// less `carried.withdrawn`, and the earlier ones in `retried`. The trades that wait for cover are in no
+/// list and no position, and `carried.totals` is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct FundingCall<P = Vec<Position>> {

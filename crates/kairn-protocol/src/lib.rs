@@ -33,8 +33,8 @@ mod row_results;
 mod rules;
 mod statement;
 mod storage_status;
-mod timings;
 mod tagged;
+mod timings;
 mod trade;
 mod trade_number_set;
 
@@ -65,8 +65,8 @@ pub use row_results::*;
 pub use rules::{Capability, Rules};
 pub use statement::*;
 pub use storage_status::*;
-pub use timings::*;
 pub use tagged::{TaggedFields, Terminated};
+pub use timings::*;
 pub use trade::*;
 pub use trade_number_set::TradeNumberSet;
 

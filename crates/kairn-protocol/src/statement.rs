@@ -96,7 +96,7 @@ pub struct Statement {
     /// not in the batch's positions.
     pub cancelled: TradeNumberSet,
     /// The further cover per asset, in ascending order, with which none of the trades of `rolled`
-    /// would have rolled for its own cash or securities.
+    /// would have rolled for its own cash or securities. From rules 6 it is empty, and the member computes it.
     pub shortfalls: Vec<(AssetId, u128)>,
     /// The member's deposits and withdrawals up to `CloseFunding`; see [`extend_movements_digest`].
     pub movements_digest: Digest,

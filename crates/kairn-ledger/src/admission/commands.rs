@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AssetAmount, AssetId, BatchAuthorisation, Capability, Command, Deposit, Instruction,
-    InstructionResult, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt,
-    ReferencedDeposit, Rejection, is_valid_deposit_reference,
+    Agreement, AssetAmount, AssetId, BatchAuthorisation, Capability, Command, Deposit, IssuerId,
+    MemberId, NodeEpoch, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit, Rejection,
+    RequestVersion, Rules, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
-use super::{Admission, entry_index::EntryIndex};
+use super::{Admission, entry_index::EntryIndex, intake::TradeStream};
 use crate::{
     Directory,
     admitted::{Action, BoundDeposit, Effect, Request},
@@ -18,7 +18,7 @@ use crate::{
     prepare::{OtherCommand, PermanentLookup},
 };
 
-fn decide_done(effect: Effect) -> Action {
+pub(super) fn decide_done(effect: Effect) -> Action {
     Action::Decided(Outcome::Applied(Receipt::Done), effect)
 }
 
@@ -46,9 +46,10 @@ impl Admission {
                 Rejection::RequestKeyReused
             });
         }
-        let subjects = self.order.check_command(signer, sequence, &prepared.command)?;
+        let version = prepared.get_version(signer, sequence);
+        let subjects = self.order.check_command(signer, version, &prepared.command)?;
         let action = self.execute_command(signer, sequence, prepared, index)?;
-        self.order.record_subjects(signer, sequence, subjects);
+        self.order.record_subjects(signer, version, subjects);
         Ok(action)
     }
 
@@ -60,11 +61,6 @@ impl Admission {
         index: &mut EntryIndex,
     ) -> Result<Action, Rejection> {
         match (signer, prepared.command) {
-            (Principal::Member(member), Command::Fence) => {
-                self.refused_groups.fence_sequences(member, sequence);
-                self.signers.fence_sequences(signer, sequence);
-                Ok(decide_done(Effect::None))
-            }
             (Principal::Replica(replica), Command::ReportRules { version }) => {
                 self.get_directory_mut().report_rules(replica, version)?;
                 Ok(decide_done(Effect::None))
@@ -92,8 +88,8 @@ impl Admission {
             }
             (Principal::Member(member), command) => self.execute_member_command(
                 (member, sequence),
-                command,
-                prepared.request_key.is_some(),
+                OtherCommand { command, ..prepared },
+                index,
             ),
             (Principal::Operator, command) => self.execute_operator_command(command),
             _ => Err(Rejection::NotPermitted),
@@ -103,9 +99,10 @@ impl Admission {
     fn execute_member_command(
         &mut self,
         (member, sequence): (MemberId, u64),
-        command: Command,
-        has_request_key: bool,
+        prepared: OtherCommand,
+        index: &EntryIndex,
     ) -> Result<Action, Rejection> {
+        let OtherCommand { command, request_key, id_lookups, version, .. } = prepared;
         let request = match command {
             Command::SetAgreements(agreements) => {
                 self.set_agreements(member, &agreements)?;
@@ -127,34 +124,37 @@ impl Admission {
             }
             Command::ReportRules { version } => {
                 self.report_member_rules(member, version)?;
-                return Ok(decide_done(Effect::None));
+                let is_upgraded = Rules::new(version).includes(self.get_active_rules());
+                let effect = self.intake.as_ref().map(|_| Effect::SetUpgraded(member, is_upgraded));
+                return Ok(decide_done(effect.unwrap_or(Effect::None)));
             }
             Command::ClaimEpoch { node, is_promoted, .. } => {
-                self.refused_groups.fence_sequences(member, sequence);
+                match &mut self.intake {
+                    Some(intake) => {
+                        intake.streams[member.to_index()] =
+                            Arc::new(TradeStream::new(NodeEpoch::from_sequence(sequence)));
+                    }
+                    None => self.legacy.refused_groups.fence_sequences(member, sequence),
+                }
                 self.set_active_node(member, node, is_promoted);
                 return Ok(decide_done(Effect::None));
             }
-            Command::SetIdHolds { is_held, counterparty, ids } => {
-                check_item_count(ids.len())?;
-                let results = ids.into_iter().map(|id| {
-                    let is_applied = self.is_date_accepted(id.0)
-                        && self.marked_ids.set_hold(member, (id, counterparty), sequence, is_held);
-                    if is_applied { InstructionResult::Applied } else { InstructionResult::Skipped }
-                });
-                let receipt = Receipt::Instructions(results.collect());
-                return Ok(Action::Decided(Outcome::Applied(receipt), Effect::None));
-            }
-            Command::InstructId { instruction, id } => {
-                let is_applied = self.is_date_accepted(id.0)
-                    && self.marked_ids.instruct_id(member, id, sequence, instruction);
-                let next_number = self.get_next_trade_number();
-                let receipt = Receipt::IdInstruction { trade_date: id.0, next_number, is_applied };
-                return Ok(Action::Decided(Outcome::Applied(receipt), Effect::None));
-            }
-            Command::SetCounterpartyHold { counterparty, is_held } => {
-                self.directory.check_member(counterparty)?;
-                self.marked_ids.set_counterparty_hold((member, counterparty), sequence, is_held);
+            Command::SetDefaultAgreement(limit) => {
+                limit.get_value().map_or(Ok(()), check_amount)?;
+                self.get_intake_mut().agreements.set_default_limit(member, limit);
                 return Ok(decide_done(Effect::None));
+            }
+            Command::InstructTrades(items) => {
+                check_item_count(items.len())?;
+                let origin = (member, version.unwrap_or(RequestVersion(sequence)));
+                let accepted_dates = self.get_accepted_dates();
+                let (hand_overs, items) = self.get_intake_mut().route_instructions(
+                    origin,
+                    &items,
+                    (index, &id_lookups),
+                    accepted_dates,
+                );
+                Request::InstructTrades { hand_overs, items }
             }
             Command::RequireMatch { trades } => {
                 check_item_count(trades.len())?;
@@ -170,19 +170,19 @@ impl Admission {
             }
             Command::AuthoriseBatch(authorisation) => {
                 self.check_batch_authorisation(&authorisation)?;
-                Request::AuthoriseBatch { member, authorisation, is_automatic: !has_request_key }
+                Request::AuthoriseBatch {
+                    member,
+                    authorisation,
+                    is_automatic: request_key.is_none(),
+                }
             }
             Command::Withdraw(withdrawal) => {
                 self.check_asset_amounts(&[withdrawal])?;
                 Request::Withdraw(member, withdrawal)
             }
-            Command::Instruct { instruction, trades } => {
-                check_item_count(trades.len())?;
-                Request::InstructEach(member, trades, instruction)
+            command if self.intake.is_none() => {
+                return self.execute_legacy_command((member, sequence), command);
             }
-            Command::Hold { trade } => Request::Instruct(member, trade, Instruction::Hold),
-            Command::Release { trade } => Request::Instruct(member, trade, Instruction::Release),
-            Command::Cancel { trade } => Request::Instruct(member, trade, Instruction::Cancel),
             _ => return Err(Rejection::NotPermitted),
         };
         Ok(Action::Deferred(request))
@@ -193,7 +193,11 @@ impl Admission {
         match command {
             Command::AdmitMembers(admissions) => {
                 let first_id = self.get_directory_mut().admit_members(&admissions, rules)?;
-                self.exposures.resize_with(self.directory.member_count(), Arc::default);
+                let member_count = self.directory.member_count();
+                match &mut self.intake {
+                    Some(intake) => intake.add_members(member_count),
+                    None => self.legacy.exposures.resize_with(member_count, Arc::default),
+                }
                 let keys = admissions.iter().map(|admission| admission.key).collect();
                 // The operator repeats lost admissions in the pause, and such a member has lost its settings too.
                 let is_recovering = self.recovery.requires_match;
@@ -241,6 +245,7 @@ impl Admission {
             }
             Command::ActivateRules { version, first_batch } => {
                 let last_frozen = self.pipeline.state.last_frozen;
+                self.check_activation_step(Rules::new(version), first_batch)?;
                 let outdated_member = self.find_outdated_member(version);
                 self.get_directory_mut().activate_rules(
                     version,
@@ -294,8 +299,12 @@ impl Admission {
         }
         // A member cannot trade with itself, so a list that all members share may name the grantor.
         for agreement in agreements.iter().filter(|agreement| agreement.submitter != grantor) {
-            let exposure = &mut self.exposures[agreement.submitter.to_index()];
-            Arc::make_mut(exposure).set_limit(grantor, agreement.limit);
+            let Agreement { submitter, limit } = *agreement;
+            match &mut self.intake {
+                Some(intake) => intake.agreements.set_limit(submitter, grantor, limit),
+                None => Arc::make_mut(&mut self.legacy.exposures[submitter.to_index()])
+                    .set_limit(grantor, limit),
+            }
         }
         Ok(())
     }
@@ -366,7 +375,7 @@ fn bind_references(
     Ok(bound.collect())
 }
 
-fn check_item_count(item_count: usize) -> Result<(), Rejection> {
+pub(super) fn check_item_count(item_count: usize) -> Result<(), Rejection> {
     if item_count > MAX_COMMAND_ITEMS {
         let cause =
             format!("the list has {item_count} items, expected at most {MAX_COMMAND_ITEMS}");

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BatchId, Capability, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex,
-    PERMANENT_DATE, Parameters, PipelineState, ReplicaId, ReplicaKey, Rules, SettleEntry,
-    TradeDate, compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
+    PERMANENT_DATE, Parameters, PipelineState, Rejection, ReplicaId, ReplicaKey, Rules,
+    SettleEntry, TradeDate, compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
 
-use super::Admission;
+use super::{Admission, intake::TradeStream};
 use crate::{
+    FinalTotals, PreparedEntry,
     admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle, RetryRules},
     member_table::iter_member_ids,
+    prepare::PreparedBody,
 };
 
 /// From rules 4, a `Freeze` that is early by more than this, and than an interval, resets the schedule.
@@ -132,6 +134,10 @@ impl Admission {
         }
         let [previous_rules, rules] =
             [state.last_frozen, batch_id].map(|it| self.directory.get_rules(it));
+        let is_migration = rules.has(Capability::EligibleTrades) && self.intake.is_none();
+        if is_migration && state.last_settled != state.last_frozen {
+            return None;
+        }
         let (guards_early_freeze, interval_ms) =
             (rules.has(Capability::EarlyFreezeGuard), parameters.batch_interval_ms);
         // The leader proposed this entry before it applied the `SetSchedule` that postponed the close.
@@ -166,11 +172,19 @@ impl Admission {
         }
         let index_floor = self.index_floor();
         self.index_checksums.retain(|date, _| *date >= index_floor);
-        self.marked_ids.remove_dates_before(index_floor);
+        self.legacy.marked_ids.remove_dates_before(index_floor);
+        if is_migration {
+            self.activate_ordered_streams();
+        }
+        let ledger_time_ms = self.time_ms();
+        let hand_overs =
+            self.intake.as_mut().map(|it| it.end_batch(batch_id, ledger_time_ms, index_floor));
         Some(AdmittedBody::Freeze(AdmittedFreeze {
             batch_id,
             time_ms,
             close_time_ms,
+            rules,
+            hand_overs: hand_overs.unwrap_or_default(),
             retry_rules: RetryRules::new(&self.directory, batch_id),
             certifies_trades: previous_rules.has(Capability::CertifiedTrades),
             activated_rules: (rules.has(Capability::NetworkNotices) && rules != previous_rules)
@@ -236,7 +250,8 @@ impl Admission {
             self.recovery = RecoveryState { requires_match: true, blocks_withdrawals: true };
             self.recovering_members =
                 iter_member_ids().take(self.directory.member_count()).collect();
-            self.exposures.iter_mut().for_each(|it| Arc::make_mut(it).require_matching());
+            self.legacy.exposures.iter_mut().for_each(|it| Arc::make_mut(it).require_matching());
+            self.intake.iter_mut().for_each(|intake| intake.agreements.require_matching());
         }
         Some(AdmittedBody::BeginEpoch { epoch, rules })
     }
@@ -272,27 +287,81 @@ impl Admission {
         }))
     }
 
+    /// From rules 6: returns the batch whose [`FinalTotals`] `entry` needs before it is applied. The
+    /// caller gets them from [`crate::Settlement::get_final_totals`], once that stage has closed the batch.
+    pub fn find_awaited_close(&self, entry: &PreparedEntry) -> Option<BatchId> {
+        let (PreparedBody::Settle(settle, _), Some(_)) = (&entry.body, &self.intake) else {
+            return None;
+        };
+        let PipelineState { last_closed, last_settled, .. } = self.pipeline.state;
+        Some(settle.certificate.result.batch_id)
+            .filter(|id| *id == last_closed && *id > last_settled)
+    }
+
+    /// The conversion to ordered streams reads state that only the rules just before them keep.
+    pub(super) fn check_activation_step(
+        &self,
+        rules: Rules,
+        first_batch: BatchId,
+    ) -> Result<(), Rejection> {
+        let required = Capability::RowQuotas.first_rules();
+        let active = self.get_active_rules();
+        // An earlier release replays an activation that its replicas have not reported with another error.
+        let is_supported = |replica: &ReplicaKey| {
+            self.directory.get_reported_rules(replica.id) >= Some(rules.version())
+        };
+        if rules.has(Capability::OrderedStreams)
+            && !active.includes(required)
+            && self.directory.list_replica_keys().iter().all(is_supported)
+        {
+            return Err(Rejection::Invalid(format!(
+                "rules {rules} from batch {first_batch} need active rules {required}, but those are {active}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn activate_ordered_streams(&mut self) {
+        let mut intake = std::mem::take(&mut self.legacy).convert_state(&self.order);
+        for (member, stream) in iter_member_ids().zip(&mut intake.streams) {
+            *stream = Arc::new(TradeStream::new(self.get_active_epoch(member)));
+        }
+        self.intake = Some(intake);
+    }
+
     /// See [`SettleEntry::backlog`].
     fn lists_backlog_changes(&self, batch_id: BatchId) -> bool {
         self.directory.get_collection_rules(batch_id).has(Capability::CarriedBacklog)
     }
 
-    pub(super) fn settle_batch(&mut self, settle: SettleEntry) -> Option<AdmittedBody> {
+    pub(super) fn settle_batch(
+        &mut self,
+        settle: SettleEntry,
+        final_totals: Option<&FinalTotals>,
+    ) -> Option<AdmittedBody> {
         let SettleEntry { certificate, backlog, batch_salt, is_snapshot_due } = settle;
         let batch_id = certificate.result.batch_id;
         if batch_id != self.pipeline.state.last_closed {
             return None;
         }
         let chain = self.pipeline.chain.verify_next(&certificate).ok()?;
-        if compute_backlog_digest(batch_salt, &backlog) != certificate.result.backlog_digest {
+        if self.intake.is_none()
+            && compute_backlog_digest(batch_salt, &backlog) != certificate.result.backlog_digest
+        {
             return None;
         }
         self.pipeline.state.last_settled = batch_id;
         self.pipeline.chain = chain.clone();
+        if let Some(intake) = &mut self.intake {
+            let totals = final_totals.filter(|totals| totals.batch_id == batch_id);
+            intake
+                .agreements
+                .subtract_final_trades(totals.expect("the caller sets the awaited totals"));
+        }
         let lists_changes = self.lists_backlog_changes(batch_id);
         let counts_pairs = certificate.result.rules().has(Capability::PairQuota);
         let mut remaining = backlog.as_slice();
-        for (submitter, exposure) in self.exposures.iter_mut().enumerate() {
+        for (submitter, exposure) in self.legacy.exposures.iter_mut().enumerate() {
             let length = remaining.partition_point(|item| item.submitter.to_index() <= submitter);
             let exposure = Arc::make_mut(exposure);
             if !lists_changes {

@@ -5,7 +5,7 @@ use kairn_protocol::{LogIndex, MemberId, Principal, TradeDate, TradeKey, TradeRe
 
 use crate::{
     index_keys::{compute_party_key, is_party},
-    prepare::{Payload, PermanentLookup, PreparedCommand},
+    prepare::{Payload, PermanentLookup, PreparedCommand, RowContent},
 };
 
 pub(super) struct EntryIndex {
@@ -19,14 +19,30 @@ pub(super) struct EntryIndex {
     pub new_party_records: Vec<(TradeDate, TradeKey, TradeRecord)>,
 }
 
-/// Visits the lookup index and the parties, in ascending order, of each trade row.
+/// Visits the lookup index and the parties, in ascending order, of each trade row. An instruction for
+/// an id has its signer as both parties.
 fn for_each_row(commands: &[PreparedCommand], mut visit: impl FnMut(u32, [MemberId; 2])) {
     for command in commands {
-        if let (Ok(Payload::Trades(group)), Principal::Member(submitter)) =
-            (&command.payload, command.signed.signer)
-        {
-            for row in group.rows.iter().flatten() {
-                visit(row.lookup_index, sort_parties(submitter, row.terms.counterparty));
+        let (Ok(payload), Principal::Member(signer)) = (&command.payload, command.signed.signer)
+        else {
+            continue;
+        };
+        let mut visit_row = |index, counterparty| visit(index, sort_parties(signer, counterparty));
+        match payload {
+            Payload::Trades(group) => group
+                .rows
+                .iter()
+                .flatten()
+                .for_each(|row| visit_row(row.lookup_index, row.terms.counterparty)),
+            Payload::Rows(group) => {
+                for row in &group.rows {
+                    if let RowContent::Terms(row) = row {
+                        visit_row(row.lookup_index, row.terms.counterparty);
+                    }
+                }
+            }
+            Payload::Other(other) => {
+                other.id_lookups.iter().for_each(|index| visit_row(*index, signer))
             }
         }
     }

@@ -3,37 +3,36 @@
 mod commands;
 mod control;
 mod entry_index;
-mod exposure;
-mod marked_ids;
+mod intake;
+mod legacy;
+mod member_streams;
 mod nodes;
 mod order;
-mod refused_groups;
-mod row_rules;
 mod signers;
-mod trades;
+mod terms;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
 use kairn_protocol::{
-    Agreement, Capability, CertificateChain, Command, Genesis, HistoryEpoch, IndexChecksum,
-    LogIndex, MemberId, NetworkView, Outcome, PipelineState, Principal, Receipt, Rejection, Rules,
-    TradeDate, TradeKey, TradeRecord,
+    Agreement, Capability, CertificateChain, Command, CommandStream, Genesis, HistoryEpoch,
+    HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome, PipelineState,
+    Principal, Receipt, Rejection, Rules, TradeDate, TradeKey, TradeNumber, TradeRecord,
 };
 
 use self::{
     control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
-    exposure::Exposure,
-    marked_ids::MarkedIds,
+    intake::TradeIntake,
+    legacy::{Exposure, LegacyIntake, StoredAcks},
     nodes::MemberNode,
     order::CommandOrder,
-    refused_groups::RefusedGroups,
     signers::{Signers, StoredResult},
-    trades::StoredAcks,
+    terms::compute_accepted_dates,
 };
 use crate::{
     Directory, InvalidGenesis,
@@ -52,8 +51,9 @@ pub struct Admission {
     pipeline: Pipeline,
     index_checksums: BTreeMap<TradeDate, IndexChecksum>,
     accepted_trade_count: u64,
-    /// By submitter.
-    exposures: Vec<Arc<Exposure>>,
+    /// Present from rules 6.
+    intake: Option<TradeIntake>,
+    legacy: LegacyIntake,
     signers: Signers,
     order: CommandOrder,
     nodes: BTreeMap<MemberId, MemberNode>,
@@ -64,8 +64,6 @@ pub struct Admission {
     /// Those that have not turned funding on since a loss of data. They may still resubmit lost trades,
     /// which their counterparties could not hold beforehand, so each of their new trades is unmatched.
     recovering_members: BTreeSet<MemberId>,
-    marked_ids: MarkedIds,
-    refused_groups: RefusedGroups,
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
 }
@@ -88,7 +86,8 @@ impl Admission {
             pipeline: Pipeline::new(genesis),
             index_checksums: BTreeMap::new(),
             accepted_trade_count: 0,
-            exposures: Vec::new(),
+            intake: genesis.rules().has(Capability::OrderedStreams).then(TradeIntake::default),
+            legacy: LegacyIntake::default(),
             signers: Signers::default(),
             order: CommandOrder::default(),
             nodes: BTreeMap::new(),
@@ -103,8 +102,6 @@ impl Admission {
             index_expiry: None,
             recovery: RecoveryState::default(),
             recovering_members: BTreeSet::new(),
-            marked_ids: MarkedIds::default(),
-            refused_groups: RefusedGroups::default(),
             reported_date: TradeDate(0),
         })
     }
@@ -140,7 +137,7 @@ impl Admission {
             }
             PreparedBody::Freeze { batch_id, time_ms } => self.freeze_batch(batch_id, time_ms),
             PreparedBody::CloseFunding { batch_id } => self.close_funding(batch_id),
-            PreparedBody::Settle(settle) => self.settle_batch(*settle),
+            PreparedBody::Settle(settle, totals) => self.settle_batch(*settle, totals.as_deref()),
             PreparedBody::BeginEpoch { id, first_index, last_settled } => {
                 self.begin_epoch(id, first_index.min(log_index), last_settled)
             }
@@ -184,9 +181,28 @@ impl Admission {
                 outcome,
             });
         };
-        let admit = |signed, action| {
-            Some(AdmittedCommand { index_in_entry, signed, digest, rules, action })
+        let version = match &command.payload {
+            Ok(Payload::Other(other)) => other.get_version(signer, sequence),
+            _ => sequence,
         };
+        let admit = |signed, action| {
+            Some(AdmittedCommand { index_in_entry, signed, digest, rules, version, action })
+        };
+        let ordered_member = match signer {
+            Principal::Member(member) if self.intake.is_some() => Some(member),
+            _ => None,
+        };
+        if let Some(member) = ordered_member
+            && CommandStream::from_sequence(sequence) == CommandStream::Trades
+        {
+            if let Some(outcome) = self.check_trade_sequence(member, &command) {
+                reply(outcome);
+                return None;
+            }
+            let (outcome, effect) = self.apply_trade_command(member, &mut command, index);
+            reply(outcome.clone());
+            return admit(command.signed, Action::Decided(outcome, effect));
+        }
 
         let unrecorded_outcome = match self.signers.authenticate(&command, &self.directory, rules) {
             Err(rejection) => Some(Outcome::Rejected(rejection)),
@@ -208,6 +224,9 @@ impl Admission {
                     }
                 }
             }
+            Ok(None) if ordered_member.is_some() => {
+                self.check_control_sequence(&command).map(Outcome::Refused)
+            }
             Ok(None) => self.decide_refusal(&command, index).map(Outcome::Refused),
         };
         if let Some(outcome) = unrecorded_outcome {
@@ -215,22 +234,24 @@ impl Admission {
             return None;
         }
 
-        let action = command.payload.and_then(|payload| match (payload, signer) {
-            (payload, _)
-                if payload.get_history_epoch().is_some_and(|id| id != self.history_epoch().id) =>
-            {
-                Err(Rejection::WrongHistoryEpoch)
+        let payload = command.payload.and_then(|payload| {
+            self.check_history_epoch(payload.get_history_epoch())?;
+            if let (Some(member), Payload::Other(other)) = (ordered_member, &payload) {
+                other.version.map_or(Ok(()), |version| self.check_version(member, version))?;
             }
+            Ok(payload)
+        });
+        let action = payload.and_then(|payload| match (payload, signer) {
             (Payload::Other(other), _)
                 if self.recovery.blocks_withdrawals
                     && matches!(other.command, Command::Withdraw(_)) =>
             {
                 Err(Rejection::WithdrawalsBlocked)
             }
-            (Payload::Trades(group), Principal::Member(submitter)) => {
+            (Payload::Trades(group), Principal::Member(submitter)) if ordered_member.is_none() => {
                 Ok(self.admit_group((submitter, sequence), group, index))
             }
-            (Payload::Trades(_), _) => Err(Rejection::NotPermitted),
+            (Payload::Trades(_) | Payload::Rows(_), _) => Err(Rejection::NotPermitted),
             (Payload::Other(command), _) => self.admit_command(signer, sequence, *command, index),
         });
         let action = action.unwrap_or_else(|rejection| {
@@ -248,6 +269,45 @@ impl Admission {
         };
         self.signers.store_result(signer, sequence, digest, stored_result);
         admit(command.signed, action)
+    }
+
+    fn check_history_epoch(&self, id: Option<HistoryEpochId>) -> Result<(), Rejection> {
+        if id.is_some_and(|id| id != self.history_epoch().id) {
+            Err(Rejection::WrongHistoryEpoch)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn get_intake_mut(&mut self) -> &mut TradeIntake {
+        self.intake.as_mut().expect("the command needs rules 6, which have an intake")
+    }
+
+    fn get_accepted_dates(&self) -> RangeInclusive<TradeDate> {
+        compute_accepted_dates(self.retention_floor(), self.get_date())
+    }
+
+    fn get_next_trade_number(&self) -> TradeNumber {
+        TradeNumber::new(
+            self.pipeline.state.collecting_batch(),
+            self.pipeline.collecting_trade_count,
+        )
+    }
+
+    fn add_accepted_trades(&mut self, trade_count: u32) {
+        self.pipeline.collecting_trade_count += trade_count;
+        self.accepted_trade_count += u64::from(trade_count);
+    }
+
+    /// Returns whether each new trade of `submitter` is unmatched, because data was lost.
+    fn is_recovering(&self, submitter: MemberId) -> bool {
+        self.recovery.requires_match || self.recovering_members.contains(&submitter)
+    }
+
+    /// From rules 6: returns whether a match of the trade is expected soon. Its index record should then
+    /// stay in memory.
+    pub fn is_match_expected(&self, number: TradeNumber) -> bool {
+        self.intake.as_ref().is_some_and(|intake| intake.unmatched.contains(number))
     }
 
     /// Returns the directory. While the caller holds a clone, each change makes a new `Arc`.
@@ -338,19 +398,26 @@ impl Admission {
 
     /// Returns the agreements that `grantor` has granted and not revoked.
     pub fn list_agreements(&self, grantor: MemberId) -> Vec<Agreement> {
-        let exposures = iter_member_ids().zip(&self.exposures);
-        exposures
-            .map(|(submitter, exposure)| Agreement {
-                submitter,
-                limit: exposure.get_limit(grantor),
+        let get_limit = |submitter: MemberId| match &self.intake {
+            Some(intake) => intake.agreements.get_limit(submitter, grantor),
+            None => self.legacy.exposures[submitter.to_index()].get_limit(grantor),
+        };
+        let members = iter_member_ids().take(self.directory.member_count());
+        members
+            .filter(|submitter| {
+                *submitter != grantor && grantor.to_index() < self.directory.member_count()
             })
+            .map(|submitter| Agreement { submitter, limit: get_limit(submitter) })
             .filter(|agreement| agreement.limit != Default::default())
             .collect()
     }
 
     /// Returns the dates on which `member` has marked the id with `key`, and not withdrawn it.
     pub fn list_marked_dates(&self, member: MemberId, key: TradeKey) -> Vec<TradeDate> {
-        self.marked_ids.list_dates(member, key)
+        match &self.intake {
+            Some(intake) => intake.id_records.list_dates(member, key),
+            None => self.legacy.marked_ids.list_dates(member, key),
+        }
     }
 
     /// Writes bytes that depend only on the applied entries.
@@ -363,19 +430,17 @@ impl Admission {
         sections.insert("index_expiry", &self.index_expiry);
         sections.insert("recovery", &self.recovery);
         sections.insert("recovering_members", &self.recovering_members);
-        sections.insert("marked_ids", &self.marked_ids);
-        sections.insert("refused_groups", &self.refused_groups);
+        self.legacy.write_sections(&mut sections);
         sections.insert("reported_date", &self.reported_date);
-        let exposures = self.exposures.iter().enumerate();
-        let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
-        sections.insert("pair_counts", &pair_counts.collect::<Vec<_>>());
         sections.insert("gateways", &self.directory.gateways);
-        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
+        let mut writer =
+            SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?;
         writer.write_value(&self.directory)?;
         writer.write_value(&(&self.pipeline, &self.index_checksums, self.accepted_trade_count))?;
-        writer.write_items(&self.exposures)?;
+        writer.write_items(&self.legacy.exposures)?;
         writer.write_items(&self.signers.0)?;
-        writer.finish()
+        writer.write_sections()?;
+        self.intake.iter().try_for_each(|intake| intake.write_snapshot(&mut writer))
     }
 
     /// Reads exactly the bytes that [`Self::write_snapshot`] wrote.
@@ -383,20 +448,20 @@ impl Admission {
         let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
         let mut directory: Directory = reader.read_value()?;
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
-        let mut exposures = reader.collect_items::<Arc<Exposure>, Vec<_>>()?;
+        let exposures = reader.collect_items::<Arc<Exposure>, Vec<_>>()?;
         let signers = Signers(reader.collect_items::<(Principal, Arc<_>), _>()?);
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
-        for (index, counts) in sections.take::<Vec<(usize, _)>>("pair_counts")? {
-            let exposure = exposures.get_mut(index).ok_or(io::ErrorKind::InvalidData)?;
-            Arc::make_mut(exposure).set_pair_counts(counts);
-        }
         let admission = Self {
             directory: Arc::new(directory),
             pipeline,
             index_checksums,
             accepted_trade_count,
-            exposures,
+            intake: reader
+                .is_format_3()
+                .then(|| TradeIntake::read_snapshot(&mut reader))
+                .transpose()?,
+            legacy: LegacyIntake::read_sections(exposures, &mut sections)?,
             signers,
             order: sections.take("order")?,
             nodes: sections.take("nodes")?,
@@ -405,8 +470,6 @@ impl Admission {
             index_expiry: sections.take("index_expiry")?,
             recovery: sections.take("recovery")?,
             recovering_members: sections.take("recovering_members")?,
-            marked_ids: sections.take("marked_ids")?,
-            refused_groups: sections.take("refused_groups")?,
             reported_date: sections.take("reported_date")?,
         };
         sections.finish().map(|()| admission)

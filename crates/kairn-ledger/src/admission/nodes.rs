@@ -1,8 +1,6 @@
 //! Each member's active node, and the rules that it implements.
 
-use kairn_protocol::{
-    Capability, MemberId, NodeEpoch, NodeId, NodeView, Principal, Rejection, ReplicaKey, Rules,
-};
+use kairn_protocol::{Capability, MemberId, NodeId, NodeView, Rejection, ReplicaKey, Rules};
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
@@ -20,7 +18,7 @@ impl Admission {
     pub fn get_node(&self, member: MemberId, is_funding_enabled: Option<bool>) -> NodeView {
         let MemberNode { id, is_promoted, reported_rules } =
             self.nodes.get(&member).copied().unwrap_or_default();
-        let epoch = NodeEpoch::from_sequence(self.get_next_sequence(Principal::Member(member)) - 1);
+        let epoch = self.get_active_epoch(member);
         NodeView { epoch, node: id, is_promoted, is_funding_enabled, reported_rules }
     }
 
@@ -61,7 +59,11 @@ impl Admission {
     /// Returns a member for which the activation of `version` must wait.
     pub(super) fn find_outdated_member(&self, version: u32) -> Option<MemberId> {
         let rules = Rules::new(version);
-        if !rules.has(Capability::MemberRulesReports) || self.get_active_rules().includes(rules) {
+        // Members switch to ordered streams at the activation, so they cannot report those rules before it.
+        if !rules.has(Capability::MemberRulesReports)
+            || rules.has(Capability::OrderedStreams)
+            || self.get_active_rules().includes(rules)
+        {
             return None;
         }
         iter_member_ids().take(self.directory.member_count()).find(|member| {

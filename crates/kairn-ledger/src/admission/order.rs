@@ -21,6 +21,7 @@ pub(super) enum Subject {
     Activation,
     Gateway(GatewayId),
     CounterpartyHold(MemberId),
+    DefaultAgreement,
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
@@ -30,6 +31,7 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
         (Member(_), Command::SetAgreements(agreements)) => {
             return agreements.iter().map(|it| Subject::Agreement(it.submitter)).collect();
         }
+        (Member(_), Command::SetDefaultAgreement(_)) => Subject::DefaultAgreement,
         (Member(_), Command::Revoke { asset }) => Subject::Revocation(*asset),
         (Member(_), Command::SetCounterpartyHold { counterparty, .. }) => {
             Subject::CounterpartyHold(*counterparty)
@@ -49,7 +51,7 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
     }]
 }
 
-/// The highest applied sequence, by signer and subject.
+/// The highest applied sequence, by signer and subject. From rules 6, a member's version takes its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct CommandOrder(BTreeMap<Principal, Arc<BTreeMap<Subject, u64>>>);
 
@@ -74,6 +76,10 @@ impl CommandOrder {
             _ => subjects.iter().any(has_later_command),
         };
         if is_superseded { Err(Rejection::Superseded) } else { Ok(subjects) }
+    }
+
+    pub fn has_subject(&self, signer: Principal, subject: Subject) -> bool {
+        self.0.get(&signer).is_some_and(|sequences| sequences.contains_key(&subject))
     }
 
     pub fn record_subjects(&mut self, signer: Principal, sequence: u64, subjects: Vec<Subject>) {

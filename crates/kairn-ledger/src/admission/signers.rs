@@ -8,7 +8,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::trades::StoredAcks;
+use super::legacy::StoredAcks;
 use crate::{Directory, prepare::PreparedCommand, sequence_window::SequenceWindow};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,15 +50,11 @@ impl Signers {
         rules: Rules,
     ) -> Result<Option<&StoredResult>, Rejection> {
         let (principal, sequence) = (command.signed.signer, command.signed.sequence);
-        let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
-        let is_authentic = command.is_signed_by(key, rules);
         let signer = self.0.get(&principal);
         let stored = signer.and_then(|signer| signer.results.get(sequence));
-        let previous_key = signer.and_then(|signer| signer.previous_key);
-        if let Some((digest, result)) = stored
-            && *digest == command.digest
-            && (is_authentic || previous_key.is_some_and(|key| command.is_signed_by(key, rules)))
-        {
+        let repeated = stored.filter(|(digest, _)| *digest == command.digest);
+        self.check_signature(command, directory, rules, repeated.is_some())?;
+        if let Some((_, result)) = repeated {
             return Ok(Some(result));
         }
         let empty_window = SequenceWindow::default();
@@ -75,9 +71,7 @@ impl Signers {
                 _ => (epoch < active_epoch, is_in_range && epoch == active_epoch),
             };
         }
-        if !is_authentic {
-            Err(Rejection::InvalidSignature)
-        } else if is_stale {
+        if is_stale {
             Err(Rejection::StaleEpoch { active_epoch })
         } else if stored.is_some() {
             Err(Rejection::SequenceReused { next_sequence })
@@ -86,6 +80,22 @@ impl Signers {
         } else {
             Ok(None)
         }
+    }
+
+    /// A repeat may have the signature of the signer's previous key.
+    pub fn check_signature(
+        &self,
+        command: &PreparedCommand,
+        directory: &Directory,
+        rules: Rules,
+        is_repeat: bool,
+    ) -> Result<(), Rejection> {
+        let principal = command.signed.signer;
+        let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
+        let get_previous_key = || self.0.get(&principal)?.previous_key.filter(|_| is_repeat);
+        let is_authentic = command.is_signed_by(key, rules)
+            || get_previous_key().is_some_and(|key| command.is_signed_by(key, rules));
+        if is_authentic { Ok(()) } else { Err(Rejection::InvalidSignature) }
     }
 
     pub fn store_result(

@@ -1,6 +1,6 @@
 //! The register: each member's balances and standing caps, and each asset's supply.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use kairn_protocol::{
     AssetAmount, AssetId, Deposit, Digest, Holding, MemberId, Rejection, Signature,
@@ -8,6 +8,10 @@ use kairn_protocol::{
 };
 
 use super::asset_map::AssetMap;
+use crate::snapshot::{SnapshotReader, SnapshotWriter};
+
+/// Starts each snapshot of `Settlement`, which has the register under all rules.
+pub(super) const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNSET";
 
 /// Stored by member, because each statement reads, and each settlement writes, one member's assets
 /// in ascending order. A clone shares every map until one side changes it.
@@ -62,15 +66,62 @@ impl Account {
             .map_err(Rejection::StandingCapExceeded)
     }
 
-    /// Returns the amount that was revoked.
-    pub fn revoke_standing_cap(&mut self, asset: AssetId) -> u64 {
-        let amount = self.standing_caps.get(asset);
-        Arc::make_mut(&mut self.standing_caps).update(asset, |_| 0);
+    /// A closed batch always settles, so its draws can be taken at once. No revocation and no later
+    /// batch can then reach them.
+    pub fn draw_standing_caps(&mut self, draws: &[AssetAmount]) {
+        for draw in draws {
+            Arc::make_mut(&mut self.standing_caps).update(draw.asset, |cap| {
+                cap.checked_sub(draw.amount).expect("a debit exceeds its authorisation")
+            });
+        }
+    }
+
+    pub fn apply_nets(&mut self, nets: &[(AssetId, i64)]) {
+        if nets.is_empty() {
+            return;
+        }
+        let balances = Arc::make_mut(&mut self.balances);
+        for &(asset, net) in nets {
+            balances.update(asset, |balance| {
+                balance.checked_add_signed(net).expect("a reserved debit exceeds its balance")
+            });
+        }
+    }
+
+    /// Lowers the cap to at most `kept_amount`, and returns the amount that was revoked.
+    pub fn revoke_standing_cap(&mut self, asset: AssetId, kept_amount: u64) -> u64 {
+        let amount = self.standing_caps.get(asset).saturating_sub(kept_amount);
+        Arc::make_mut(&mut self.standing_caps).update(asset, |cap| cap - amount);
         amount
     }
 }
 
 impl Register {
+    /// Each account is released once it is written, so that the next settlement need not copy it.
+    pub fn write_snapshot(self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        write_amounts(writer, &self.supplies)?;
+        for account in self.accounts {
+            writer.write_value(&account.movements_digest)?;
+            writer.write_value(&account.statement_salt)?;
+            write_amounts(writer, &account.balances)?;
+            write_amounts(writer, &account.standing_caps)?;
+        }
+        Ok(())
+    }
+
+    pub fn read_snapshot(reader: &mut SnapshotReader, member_count: usize) -> io::Result<Self> {
+        let supplies = read_amounts(reader)?;
+        let accounts = (0..member_count).map(|_| {
+            Ok(Account {
+                movements_digest: reader.read_value()?,
+                statement_salt: reader.read_value()?,
+                balances: read_amounts(reader)?,
+                standing_caps: read_amounts(reader)?,
+            })
+        });
+        Ok(Self { accounts: accounts.collect::<io::Result<_>>()?, supplies })
+    }
+
     /// Credits all of `deposits` or none, and returns each member's credits.
     pub fn deposit_assets(
         &mut self,
@@ -130,4 +181,23 @@ fn add_amounts(
         map.update(asset, |total| total + amount);
     }
     Ok(())
+}
+
+/// Writes each asset as the difference from the one before, which is usually one byte.
+fn write_amounts(writer: &mut SnapshotWriter, amounts: &AssetMap) -> io::Result<()> {
+    let mut previous = 0;
+    writer.write_items(
+        amounts
+            .iter()
+            .map(|(asset, amount)| (asset.0 - std::mem::replace(&mut previous, asset.0), amount)),
+    )
+}
+
+fn read_amounts(reader: &mut SnapshotReader) -> io::Result<Arc<AssetMap>> {
+    let (mut amounts, mut asset) = (AssetMap::default(), AssetId(0));
+    reader.read_items(|(difference, amount): (u32, u64)| {
+        asset.0 = asset.0.saturating_add(difference);
+        amounts.update(asset, |_| amount);
+    })?;
+    Ok(Arc::new(amounts))
 }

@@ -26,5 +26,6 @@ mod quotas;
 mod random_backlog;
 mod retry_slices;
 mod roll_reasons;
+mod rules_6;
 mod snapshots;
 mod trades;

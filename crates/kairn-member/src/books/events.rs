@@ -136,6 +136,9 @@ impl Books {
             | Event::DateReported(_) => {
                 return Err(BooksError::UnexpectedEvent("it belongs to the network stream"));
             }
+            Event::CounterpartySubmitted(_) | Event::AvailabilityChanged { .. } => {
+                return Err(BooksError::UnexpectedEvent("it needs later rules"));
+            }
         }
         Ok(())
     }

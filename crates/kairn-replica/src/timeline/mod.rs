@@ -85,10 +85,14 @@ impl Timelines {
 
     /// Must follow every entry. `is_ready` is that of [`Settlement::is_funding_ready`].
     pub fn observe_funding(&self, settlement: &Settlement, is_ready: bool) {
-        for (batch_id, states) in settlement.iter_answer_states() {
+        for (batch_id, states) in settlement.list_answer_states() {
             if let Some(record) = self.0.lock().records.get_mut(&batch_id) {
                 let is_next = settlement.get_funding_batch() == Some(batch_id);
-                record.observe_funding(states, is_next.then_some(is_ready), Instant::now());
+                record.observe_funding(
+                    states.into_iter(),
+                    is_next.then_some(is_ready),
+                    Instant::now(),
+                );
             }
         }
     }

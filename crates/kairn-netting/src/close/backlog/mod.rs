@@ -108,6 +108,12 @@ impl Backlog {
         self.members.get(member.to_index()).map(|member| member.summary).unwrap_or_default()
     }
 
+    /// Returns the sum of the cash amounts of the waiting trades of `member`.
+    pub fn sum_amounts(&self, member: MemberId) -> u128 {
+        let totals = self.edges.get_totals(member);
+        (totals.purchases + totals.sales).unsigned_abs()
+    }
+
     /// Returns the waiting trade with `number`, and its blocker.
     pub fn find_trade(&self, number: TradeNumber) -> Option<(EligibleTrade, Blocker)> {
         let (shard, index) = self.find_index(number)?;

@@ -1,0 +1,73 @@
+//! Finds the trades that instructions name, and records those for ids that are not accepted.
+
+use std::ops::RangeInclusive;
+
+use kairn_protocol::{
+    InstructionOutcome, MemberId, PERMANENT_DATE, RequestVersion, TradeDate, TradeInstruction,
+    TradeKey, TradeReference,
+};
+
+use super::TradeIntake;
+use crate::{
+    admission::entry_index::EntryIndex,
+    admitted::RoutedInstruction,
+    book_change::{BookChange, PartyInstruction},
+};
+
+impl TradeIntake {
+    /// `lookup_indexes` has one item for each [`TradeReference::Id`] of `items`.
+    pub fn route_instructions(
+        &mut self,
+        (party, version): (MemberId, RequestVersion),
+        items: &[(TradeReference, TradeInstruction)],
+        (index, lookup_indexes): (&EntryIndex, &[u32]),
+        accepted_dates: RangeInclusive<TradeDate>,
+    ) -> (Vec<BookChange>, Vec<RoutedInstruction>) {
+        let (mut hand_overs, mut lookup_indexes) = (Vec::new(), lookup_indexes.iter());
+        let routed = items.iter().map(|&(reference, instruction)| {
+            let number = match reference {
+                TradeReference::Number(number) => number,
+                TradeReference::Id(date, key) => {
+                    let lookup_index = *lookup_indexes.next().expect("each id has a lookup");
+                    // Replicas drop expired dates at different times, so none may use a match from one.
+                    let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&date);
+                    match index.find_member_trade(lookup_index, party).filter(|_| is_indexed) {
+                        Some(record) => record.number,
+                        None if !accepted_dates.contains(&date) => {
+                            return RoutedInstruction::Decided(
+                                InstructionOutcome::DateOutsideWindow,
+                            );
+                        }
+                        None => {
+                            let outcome =
+                                self.instruct_id(party, (date, key), instruction, version);
+                            return RoutedInstruction::Decided(outcome);
+                        }
+                    }
+                }
+            };
+            hand_overs.extend(self.unmatched.hand_over_trade(number, party));
+            RoutedInstruction::Forwarded(PartyInstruction { number, party, instruction, version })
+        });
+        let routed = routed.collect();
+        (hand_overs, routed)
+    }
+
+    fn instruct_id(
+        &mut self,
+        party: MemberId,
+        id: (TradeDate, TradeKey),
+        instruction: TradeInstruction,
+        version: RequestVersion,
+    ) -> InstructionOutcome {
+        if instruction == TradeInstruction::Dispute {
+            return InstructionOutcome::NotDisputable;
+        }
+        let record = self.id_records.get_or_insert_record(party, id);
+        match record.map(|record| record.instructions.apply_instruction(instruction, version)) {
+            Some(true) => InstructionOutcome::Recorded,
+            Some(false) => InstructionOutcome::Superseded,
+            None => InstructionOutcome::TooManyRecords,
+        }
+    }
+}

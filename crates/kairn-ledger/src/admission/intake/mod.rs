@@ -1,0 +1,68 @@
+//! From rules 6: members' trade streams, matching, and instructions for ids.
+
+mod agreements;
+mod id_records;
+mod instructions;
+mod rows;
+mod trade_stream;
+mod unmatched;
+
+use std::{io, sync::Arc};
+
+use kairn_protocol::{BatchId, TradeDate};
+
+use self::unmatched::UnmatchedTrades;
+pub(super) use self::{
+    agreements::{Agreements, PairState},
+    id_records::{IdRecord, IdRecords},
+    rows::GroupRules,
+    trade_stream::TradeStream,
+};
+use crate::{
+    book_change::BookChange,
+    snapshot::{SnapshotReader, SnapshotWriter},
+};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct TradeIntake {
+    pub agreements: Agreements,
+    pub id_records: IdRecords,
+    pub unmatched: UnmatchedTrades,
+    /// By member.
+    pub streams: Vec<Arc<TradeStream>>,
+}
+
+impl TradeIntake {
+    pub fn add_members(&mut self, member_count: usize) {
+        self.agreements.add_members(member_count);
+        self.streams.resize_with(member_count, Arc::default);
+    }
+
+    /// Follows the `Freeze` of `batch_id`, after which the ledger's clock shows `time_ms`.
+    pub fn end_batch(
+        &mut self,
+        batch_id: BatchId,
+        time_ms: u64,
+        index_floor: TradeDate,
+    ) -> Vec<BookChange> {
+        self.agreements.reset_batch_counts();
+        self.id_records.remove_dates_before(index_floor);
+        self.unmatched.hand_over_old_trades(batch_id, time_ms)
+    }
+
+    pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        writer.write_items(&self.agreements.0)?;
+        writer.write_items(&self.id_records.0)?;
+        writer.write_items(&self.streams)?;
+        self.unmatched.write_snapshot(writer)
+    }
+
+    pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
+        Ok(Self {
+            agreements: Agreements(reader.collect_items::<Arc<_>, _>()?),
+            id_records: IdRecords(reader.collect_items::<(_, Arc<_>), _>()?),
+            streams: reader.collect_items::<Arc<_>, _>()?,
+            unmatched: UnmatchedTrades::read_snapshot(reader)?,
+        })
+    }
+}

@@ -1,0 +1,275 @@
+//! Gives each row of a group its final result.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use kairn_protocol::{
+    AgreementMode, BatchId, Deferral, InstructionRecord, MemberId, PERMANENT_DATE, RowResult, Side,
+    TradeDate, TradeInstruction, TradeNumber, TradeRecord, TradeRejection,
+    limits::MAX_BATCH_TRADES,
+};
+
+use super::{TradeIntake, unmatched::UnmatchedTrade};
+use crate::{
+    Directory,
+    admission::{
+        entry_index::EntryIndex,
+        terms::{PAIR_QUOTA_DIVISOR, check_terms, create_record},
+    },
+    book_change::{BookChange, PartyInstruction, PartyRecords, SubmittedTrade},
+    index_keys::is_party,
+    prepare::{PreparedRowGroup, RowContent, RowTerms},
+};
+
+/// The state outside [`TradeIntake`] that decides the rows of one group.
+pub(in crate::admission) struct GroupRules<'a> {
+    pub directory: &'a Directory,
+    pub submitter: MemberId,
+    pub accepted_dates: RangeInclusive<TradeDate>,
+    /// Whether a trusted agreement counts as a matched one, as after a loss of data.
+    pub requires_match: bool,
+    pub first_number: TradeNumber,
+}
+
+impl TradeIntake {
+    /// Returns one result for each row, and what they change in `Settlement`.
+    pub fn admit_rows(
+        &mut self,
+        rules: GroupRules,
+        group: &PreparedRowGroup,
+        index: &mut EntryIndex,
+    ) -> (Vec<RowResult>, Vec<BookChange>) {
+        let stream = Arc::make_mut(&mut self.streams[rules.submitter.to_index()]);
+        stream.forget_read_groups(group.unread_group_count);
+        let mut submission = Submission {
+            trade_date: group.trade_date,
+            batch_id: rules.first_number.batch_id(),
+            next_index: rules.first_number.index_in_batch(),
+            changes: Vec::with_capacity(group.rows.len()),
+            intake: self,
+            rules,
+            index,
+        };
+        let results = group.rows.iter().map(|row| submission.admit_row(row)).collect();
+        let mut changes = submission.changes;
+        self.unmatched.hand_over_excess(&mut changes);
+        (results, changes)
+    }
+}
+
+struct Submission<'a> {
+    intake: &'a mut TradeIntake,
+    rules: GroupRules<'a>,
+    index: &'a mut EntryIndex,
+    trade_date: TradeDate,
+    batch_id: BatchId,
+    /// The next trade's index in the collecting batch.
+    next_index: u32,
+    changes: Vec<BookChange>,
+}
+
+impl Submission<'_> {
+    #[inline]
+    fn admit_row(&mut self, row: &RowContent) -> RowResult {
+        match row {
+            RowContent::Match { number, digest } => {
+                let (unmatched, party) = (&mut self.intake.unmatched, self.rules.submitter);
+                match unmatched.match_trade(*number, party, |trade| trade.digest == *digest) {
+                    Some(change) => {
+                        self.changes.push(change);
+                        RowResult::Duplicate(*number)
+                    }
+                    None => RowResult::Deferred(Deferral::TermsNeeded),
+                }
+            }
+            RowContent::Terms(row) => self.admit_terms(row).unwrap_or_else(RowResult::Rejected),
+            RowContent::InvalidId => RowResult::Rejected(TradeRejection::InvalidTradeId),
+        }
+    }
+
+    #[inline]
+    fn admit_terms(&mut self, row: &RowTerms) -> Result<RowResult, TradeRejection> {
+        let GroupRules { directory, submitter, ref accepted_dates, .. } = self.rules;
+        let date_check = match accepted_dates.contains(&self.trade_date) {
+            true => Ok(()),
+            false => Err(TradeRejection::DateOutsideWindow),
+        };
+        // A clock that was ahead may have admitted trades with a date after the window.
+        let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&self.trade_date);
+        let own_trade =
+            self.index.find_member_trade(row.lookup_index, submitter).filter(|_| is_indexed);
+        if own_trade.is_none() {
+            date_check?;
+        }
+        if row.optional_terms.is_some() {
+            return Err(TradeRejection::UnsupportedTerms);
+        }
+        check_terms(directory, submitter, &row.terms)?;
+        match own_trade {
+            Some(own) if own == self.create_record(row, own.number) => {
+                Ok(self.repeat_trade(row, own.number))
+            }
+            Some(own) => {
+                if !row.ignores_conflict && is_party(&own, row.terms.counterparty) {
+                    self.instruct_trade(row, own.number, TradeInstruction::Dispute);
+                }
+                Err(TradeRejection::ConflictingTerms)
+            }
+            None => {
+                let mode =
+                    self.check_new_trade(row).inspect_err(|it| self.note_rejection(row, *it))?;
+                Ok(match self.find_deferral(row.terms.counterparty) {
+                    Some(deferral) => RowResult::Deferred(deferral),
+                    None => self.accept_trade(row, mode),
+                })
+            }
+        }
+    }
+
+    #[inline]
+    fn create_record(&self, row: &RowTerms, number: TradeNumber) -> TradeRecord {
+        let trade = row.terms.to_trade(self.rules.submitter, number);
+        let key = self.index.get_trade_key(row.lookup_index);
+        create_record(self.rules.directory, &trade, key, row.terms_hash)
+    }
+
+    #[inline]
+    fn repeat_trade(&mut self, row: &RowTerms, number: TradeNumber) -> RowResult {
+        // The hold comes first, so that the match cannot make the trade eligible.
+        if row.is_held {
+            self.instruct_trade(row, number, TradeInstruction::Hold);
+        }
+        let party = self.rules.submitter;
+        let trade = row.terms.to_trade(party, number);
+        let has_terms = |unmatched: &UnmatchedTrade| unmatched.to_trade(number).trade == trade;
+        let change = self.intake.unmatched.match_trade(number, party, has_terms);
+        self.changes.push(change.unwrap_or(BookChange::Confirm { trade, party }));
+        RowResult::Duplicate(number)
+    }
+
+    fn instruct_trade(
+        &mut self,
+        row: &RowTerms,
+        number: TradeNumber,
+        instruction: TradeInstruction,
+    ) {
+        let (party, version) = (self.rules.submitter, row.version);
+        self.changes.extend(self.intake.unmatched.hand_over_trade(number, party));
+        self.changes.push(BookChange::Instruct(PartyInstruction {
+            number,
+            party,
+            instruction,
+            version,
+        }));
+    }
+
+    #[inline]
+    fn check_new_trade(&self, row: &RowTerms) -> Result<AgreementMode, TradeRejection> {
+        let GroupRules { directory, submitter, requires_match, .. } = self.rules;
+        let counterparty = row.terms.counterparty;
+        let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
+        let [own_record, other_record] =
+            [submitter, counterparty].map(|member| self.intake.id_records.get_record(member, id));
+        if own_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
+            return Err(TradeRejection::Withdrawn);
+        }
+        if directory.is_suspended(submitter) || directory.is_suspended(counterparty) {
+            return Err(TradeRejection::MemberSuspended);
+        }
+        let mode = self.intake.agreements.check_trade(submitter, counterparty, row.terms.amount)?;
+        if other_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
+            return Err(TradeRejection::Withdrawn);
+        }
+        // This is the last rule, so a wrong guess of the counterparty's ids is a trade that it sees.
+        if self.index.find_member_trade(row.lookup_index, counterparty).is_some() {
+            return Err(TradeRejection::ConflictingTerms);
+        }
+        let needs_match = requires_match || own_record.is_some_and(|record| record.needs_match);
+        Ok(if needs_match { AgreementMode::Matched } else { mode })
+    }
+
+    /// After a loss of data, the counterparty cannot hold a trade that is rejected now, and accepted later.
+    #[cold]
+    fn note_rejection(&mut self, row: &RowTerms, rejection: TradeRejection) {
+        use TradeRejection::{AgreementLimitExceeded, MemberSuspended, NoAgreement};
+        let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
+        if self.rules.requires_match
+            && matches!(rejection, NoAgreement | AgreementLimitExceeded | MemberSuspended)
+            && let Some(record) =
+                self.intake.id_records.get_or_insert_record(self.rules.submitter, id)
+        {
+            record.needs_match = true;
+        }
+    }
+
+    /// Returns why a new trade with `counterparty` must wait, and records that for the later rows.
+    #[inline]
+    fn find_deferral(&mut self, counterparty: MemberId) -> Option<Deferral> {
+        let GroupRules { directory, submitter, .. } = self.rules;
+        let (parameters, agreements) = (directory.parameters(), &self.intake.agreements);
+        let stream = &mut self.intake.streams[submitter.to_index()];
+        // Other members cannot use up a member's equal share of a batch.
+        let has_used_share = || {
+            let share = parameters.max_batch_trades.div_ceil(directory.member_count() as u32);
+            agreements.count_batch_trades(submitter) >= share
+                || self.next_index == MAX_BATCH_TRADES - 1
+        };
+        let pair_quota = parameters.max_pending_trades.div_ceil(PAIR_QUOTA_DIVISOR);
+        let deferral = if self.next_index >= parameters.max_batch_trades && has_used_share() {
+            Deferral::BatchFull
+        } else if agreements.count_pending_trades(submitter) >= parameters.max_pending_trades {
+            Deferral::PendingQuota
+        } else if agreements.count_pair_trades(submitter, counterparty) >= pair_quota {
+            Deferral::PairQuota
+        } else {
+            stream.find_deferral(counterparty)?
+        };
+        Arc::make_mut(stream).record_deferral(counterparty, deferral);
+        Some(deferral)
+    }
+
+    #[inline]
+    fn accept_trade(&mut self, row: &RowTerms, mode: AgreementMode) -> RowResult {
+        let (submitter, number) =
+            (self.rules.submitter, TradeNumber::new(self.batch_id, self.next_index));
+        self.next_index += 1;
+        self.intake.agreements.add_trade(submitter, row.terms.counterparty, row.terms.amount);
+        self.index.insert_trade(row.lookup_index, self.create_record(row, number));
+
+        let is_submitted_by_buyer = row.terms.side == Side::Buy;
+        let trade =
+            SubmittedTrade { trade: row.terms.to_trade(submitter, number), is_submitted_by_buyer };
+        let (records, is_unmatched) =
+            (self.take_records(row, &trade), mode == AgreementMode::Matched);
+        if is_unmatched {
+            let entry = UnmatchedTrade::new(trade, row.match_digest, records.is_some());
+            self.intake.unmatched.insert_trade(number, entry);
+        }
+        if records.is_some() {
+            self.changes.push(BookChange::HandOver { trade, is_unmatched, records });
+        } else if !is_unmatched {
+            self.changes.push(BookChange::Add(trade));
+        }
+        RowResult::Accepted { number, is_unmatched }
+    }
+
+    /// Returns what the parties had instructed for the id, with the row's own hold.
+    #[inline]
+    fn take_records(
+        &mut self,
+        row: &RowTerms,
+        submitted: &SubmittedTrade,
+    ) -> Option<Box<PartyRecords>> {
+        let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
+        let records = [submitted.trade.buyer, submitted.trade.seller]
+            .map(|party| self.intake.id_records.remove_record(party, id));
+        if records.iter().all(Option::is_none) && !row.is_held {
+            return None;
+        }
+        let mut records =
+            records.map(|it| it.map_or_else(InstructionRecord::default, |it| it.instructions));
+        if row.is_held {
+            records[row.terms.side as usize].apply_instruction(TradeInstruction::Hold, row.version);
+        }
+        Some(Box::new(records))
+    }
+}

@@ -1,0 +1,163 @@
+//! The recent trades that wait for their second party.
+
+use std::{collections::VecDeque, io};
+
+use kairn_protocol::{AssetId, BatchId, MatchDigest, MemberId, Trade, TradeNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    book_change::{BookChange, SubmittedTrade},
+    snapshot::{SnapshotReader, SnapshotWriter},
+    trade_map::TradeMap,
+};
+
+/// A trade stays for this long after its batch has frozen, by the ledger's clock.
+const MAX_AGE_MS: u64 = 600_000;
+/// With more trades than this, which take 40 to 80 bytes each, the oldest are handed over.
+const MAX_TRADES: usize = 1 << 23;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct UnmatchedTrade {
+    pub digest: MatchDigest,
+    quantity: u64,
+    amount: u64,
+    instrument: AssetId,
+    buyer: MemberId,
+    seller: MemberId,
+    is_submitted_by_buyer: bool,
+    /// `Settlement` holds the trade. The entry stays, so that the trade can be matched by number.
+    is_handed_over: bool,
+}
+
+impl UnmatchedTrade {
+    #[inline]
+    pub fn new(submitted: SubmittedTrade, digest: MatchDigest, is_handed_over: bool) -> Self {
+        let SubmittedTrade { trade, is_submitted_by_buyer } = submitted;
+        let Trade { quantity, amount, instrument, buyer, seller, .. } = trade;
+        Self {
+            digest,
+            quantity,
+            amount,
+            instrument,
+            buyer,
+            seller,
+            is_submitted_by_buyer,
+            is_handed_over,
+        }
+    }
+
+    #[inline]
+    pub fn to_trade(self, number: TradeNumber) -> SubmittedTrade {
+        let Self { quantity, amount, instrument, buyer, seller, is_submitted_by_buyer, .. } = self;
+        let trade = Trade { number, quantity, amount, instrument, buyer, seller };
+        SubmittedTrade { trade, is_submitted_by_buyer }
+    }
+
+    fn build_hand_over(self, number: TradeNumber) -> Option<BookChange> {
+        let trade = self.to_trade(number);
+        (!self.is_handed_over).then_some(BookChange::HandOver {
+            trade,
+            is_unmatched: true,
+            records: None,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::admission) struct UnmatchedTrades {
+    trades: TradeMap<UnmatchedTrade>,
+    /// The recent batches that left unmatched trades, with the ledger's time after each one's `Freeze`.
+    freeze_times: VecDeque<(BatchId, u64)>,
+}
+
+impl UnmatchedTrades {
+    pub fn contains(&self, number: TradeNumber) -> bool {
+        self.trades.get(number).is_some()
+    }
+
+    #[inline]
+    pub(super) fn insert_trade(&mut self, number: TradeNumber, trade: UnmatchedTrade) {
+        self.trades.insert(number, trade);
+    }
+
+    /// Matches the trade if it waits for `party`, and `has_terms` accepts it. Otherwise it changes nothing.
+    #[inline]
+    pub(super) fn match_trade(
+        &mut self,
+        number: TradeNumber,
+        party: MemberId,
+        has_terms: impl FnOnce(&UnmatchedTrade) -> bool,
+    ) -> Option<BookChange> {
+        let entry = *self.trades.get(number)?;
+        let submitted = entry.to_trade(number);
+        if submitted.get_parties()[1] != party || !has_terms(&entry) {
+            return None;
+        }
+        self.trades.remove(number);
+        Some(match entry.is_handed_over {
+            true => BookChange::Confirm { trade: submitted.trade, party },
+            false => BookChange::AddMatched(submitted),
+        })
+    }
+
+    /// Returns the change that must precede an instruction of `party` for the trade, if any.
+    pub(super) fn hand_over_trade(
+        &mut self,
+        number: TradeNumber,
+        party: MemberId,
+    ) -> Option<BookChange> {
+        let entry = *self.trades.get(number)?;
+        entry.to_trade(number).find_side(party)?;
+        let change = entry.build_hand_over(number)?;
+        self.trades.insert(number, UnmatchedTrade { is_handed_over: true, ..entry });
+        Some(change)
+    }
+
+    pub(super) fn hand_over_excess(&mut self, changes: &mut Vec<BookChange>) {
+        if let Some(excess_count @ 1..) = self.trades.len().checked_sub(MAX_TRADES) {
+            let numbers = self.trades.iter().map(|(number, _)| number).take(excess_count);
+            self.remove_trades(numbers.collect(), changes);
+        }
+    }
+
+    /// Follows the `Freeze` of `batch_id`.
+    pub(super) fn hand_over_old_trades(
+        &mut self,
+        batch_id: BatchId,
+        time_ms: u64,
+    ) -> Vec<BookChange> {
+        if self.trades.len() == 0 {
+            self.freeze_times.clear();
+        } else {
+            self.freeze_times.push_back((batch_id, time_ms));
+        }
+        let mut changes = Vec::new();
+        // A clock that was rewound makes a trade old too.
+        let is_old =
+            |(_, frozen_ms): &mut (BatchId, u64)| time_ms.abs_diff(*frozen_ms) > MAX_AGE_MS;
+        while let Some((old_batch, _)) = self.freeze_times.pop_front_if(is_old) {
+            let numbers = self.trades.iter().map(|(number, _)| number);
+            let numbers = numbers.take_while(|number| number.batch_id() <= old_batch);
+            self.remove_trades(numbers.collect(), &mut changes);
+        }
+        changes
+    }
+
+    fn remove_trades(&mut self, numbers: Vec<TradeNumber>, changes: &mut Vec<BookChange>) {
+        let entries =
+            numbers.into_iter().filter_map(|it| self.trades.remove(it)?.build_hand_over(it));
+        changes.extend(entries);
+    }
+
+    pub(super) fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        writer.write_items(&self.freeze_times)?;
+        writer.write_items(self.trades.iter())
+    }
+
+    pub(super) fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
+        Ok(Self {
+            freeze_times: reader.collect_items::<(BatchId, u64), _>()?,
+            trades: reader.collect_items()?,
+        })
+    }
+}

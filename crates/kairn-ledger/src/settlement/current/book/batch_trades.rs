@@ -1,0 +1,127 @@
+//! Which trades one unsettled batch accepted, and which of them, and of earlier ones, are in it.
+
+use kairn_protocol::{AssetId, BatchId, MemberId, RollReason, Trade, TradeNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::trade_map::TradeMap;
+
+/// Why a trade is not eligible. If several causes apply, the first one here counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::settlement::current) enum ParkingCause {
+    Cancelled,
+    HeldByBoth,
+    HeldByBuyer,
+    HeldBySeller,
+    AwaitsBuyer,
+    AwaitsSeller,
+    /// A party is suspended, or its node lacks the rules.
+    PartyUnavailable,
+}
+
+impl ParkingCause {
+    /// Returns the reasons that the buyer and the seller are given.
+    pub fn to_roll_reasons(self) -> [RollReason; 2] {
+        use RollReason::*;
+        match self {
+            Self::Cancelled => [Cancelling; 2],
+            Self::HeldByBoth => [OwnHold; 2],
+            Self::HeldByBuyer => [OwnHold, CounterpartyHold],
+            Self::HeldBySeller => [CounterpartyHold, OwnHold],
+            Self::AwaitsBuyer => [OwnUnmatched, CounterpartyUnmatched],
+            Self::AwaitsSeller => [CounterpartyUnmatched, OwnUnmatched],
+            Self::PartyUnavailable => [Suspended; 2],
+        }
+    }
+}
+
+/// What finds a trade in a collector or a frozen batch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::settlement::current) struct TradeLocator {
+    instrument: AssetId,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+}
+
+impl TradeLocator {
+    #[inline]
+    pub fn new(trade: &Trade) -> Self {
+        Self { instrument: trade.instrument, buyer: trade.buyer, seller: trade.seller }
+    }
+
+    /// Returns the trade without its quantity and amount.
+    pub fn to_search_key(self, number: TradeNumber) -> Trade {
+        let Self { instrument, buyer, seller } = self;
+        Trade { number, instrument, buyer, seller, ..Trade::default() }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::settlement::current) struct BatchTrades {
+    pub batch_id: BatchId,
+    /// The trades that the batch accepted, by index in the batch.
+    pub(super) accepted: Vec<TradeLocator>,
+    /// For each of `accepted`: the last cause that kept it out of this batch, or `None` while it is in it.
+    pub(super) causes: Vec<Option<ParkingCause>>,
+    /// The trades in this batch that an earlier batch accepted.
+    pub(super) earlier: TradeMap<TradeLocator>,
+}
+
+impl BatchTrades {
+    pub fn new(batch_id: BatchId) -> Self {
+        Self { batch_id, ..Self::default() }
+    }
+
+    /// `trade` must have the batch's next number. It counts as unmatched until it joins or is parked.
+    #[inline]
+    pub(super) fn accept_trade(&mut self, trade: &Trade, submitter: MemberId) {
+        let expected = TradeNumber::new(self.batch_id, self.accepted.len() as u32);
+        assert_eq!(trade.number, expected, "the stages disagree on the next trade number");
+        let cause = if submitter == trade.buyer {
+            ParkingCause::AwaitsSeller
+        } else {
+            ParkingCause::AwaitsBuyer
+        };
+        self.accepted.push(TradeLocator::new(trade));
+        self.causes.push(Some(cause));
+    }
+
+    #[inline]
+    pub(super) fn add_trade(&mut self, trade: &Trade) {
+        if trade.number.batch_id() == self.batch_id {
+            self.causes[trade.number.index_in_batch() as usize] = None;
+        } else {
+            self.earlier.insert(trade.number, TradeLocator::new(trade));
+        }
+    }
+
+    /// Notes that the trade is not in this batch, whether or not it was.
+    pub(super) fn omit_trade(&mut self, number: TradeNumber, cause: ParkingCause) {
+        if number.batch_id() == self.batch_id {
+            self.causes[number.index_in_batch() as usize] = Some(cause);
+        } else {
+            self.earlier.remove(number);
+        }
+    }
+
+    /// Returns the trade if it is in this batch. `number` may be any value.
+    pub(super) fn find_locator(&self, number: TradeNumber) -> Option<TradeLocator> {
+        let index = number.index_in_batch();
+        if number != TradeNumber::new(self.batch_id, index) {
+            return self.earlier.get(number).copied();
+        }
+        self.causes.get(index as usize)?.is_none().then(|| self.accepted[index as usize])
+    }
+
+    /// Returns the trades that the batch accepted and that are not in it, in ascending order.
+    pub fn iter_omitted(&self) -> impl Iterator<Item = (TradeNumber, TradeLocator, ParkingCause)> {
+        (0..).zip(&self.causes).filter_map(|(index, cause)| {
+            let cause = (*cause)?;
+            Some((TradeNumber::new(self.batch_id, index), self.accepted[index as usize], cause))
+        })
+    }
+
+    /// Returns the trades in this batch that an earlier batch accepted, in ascending order.
+    pub fn iter_earlier(&self) -> impl Iterator<Item = (TradeNumber, TradeLocator)> {
+        self.earlier.iter().map(|(number, locator)| (number, *locator))
+    }
+}

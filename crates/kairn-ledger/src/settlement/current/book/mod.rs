@@ -1,0 +1,269 @@
+//! The unsettled trades that `Settlement` holds. Each is parked, or is in the collecting batch, a frozen
+//! batch, the backlog or the closed batch.
+
+mod batch_trades;
+mod instructions;
+mod phases;
+mod snapshot;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch};
+use kairn_protocol::{BatchId, MemberBacklog, MemberId, Trade, TradeNumber};
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::{
+    batch_trades::{BatchTrades, ParkingCause},
+    snapshot::BookSnapshot,
+};
+use crate::{
+    book_change::{PairTotal, PartyRecords, SubmittedTrade},
+    member_table::{get_or_extend, iter_member_ids},
+    settlement::exported_state::ExportedTrade,
+    trade_map::TradeMap,
+};
+
+/// The age of a trade that has been in no batch. The batch that freezes it replaces this.
+const NO_AGE: BatchId = BatchId(u64::MAX);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ParkedTrade {
+    submitted: SubmittedTrade,
+    age: BatchId,
+    is_unmatched: bool,
+}
+
+impl From<EligibleTrade> for ParkedTrade {
+    fn from(EligibleTrade { trade, age, is_submitted_by_buyer }: EligibleTrade) -> Self {
+        Self {
+            submitted: SubmittedTrade { trade, is_submitted_by_buyer },
+            age,
+            is_unmatched: false,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Book {
+    collecting: BatchTrades,
+    collector: Collector,
+    /// The batches whose funding is open, oldest first.
+    frozen: VecDeque<(BatchTrades, FrozenBatch)>,
+    /// The batch whose funding has closed, with the waiting trades that it settles. It still lists the
+    /// trades that it rolls.
+    closed: Option<BatchTrades>,
+    backlog: Backlog,
+    parked: TradeMap<ParkedTrade>,
+    /// By party, the sum of `parked`.
+    parked_totals: Vec<PairTotal>,
+    records: TradeMap<PartyRecords>,
+    /// The parked trades that both parties have cancelled. They leave once a statement has listed them.
+    cancelled: BTreeSet<TradeNumber>,
+    /// By member: whether its trades may be eligible.
+    is_available: Vec<bool>,
+    /// A member has become available, so the next `Freeze` reads all parked trades.
+    is_scan_due: bool,
+}
+
+impl Book {
+    pub fn new(collecting_batch: BatchId) -> Self {
+        Self {
+            collecting: BatchTrades::new(collecting_batch),
+            collector: Collector::default(),
+            frozen: VecDeque::new(),
+            closed: None,
+            backlog: Backlog::default(),
+            parked: TradeMap::default(),
+            parked_totals: Vec::new(),
+            records: TradeMap::default(),
+            cancelled: BTreeSet::new(),
+            is_available: Vec::new(),
+            is_scan_due: false,
+        }
+    }
+
+    pub fn collecting_batch(&self) -> BatchId {
+        self.collecting.batch_id
+    }
+
+    pub fn backlog_mut(&mut self) -> &mut Backlog {
+        &mut self.backlog
+    }
+
+    pub fn add_member(&mut self, is_available: bool) {
+        self.is_available.push(is_available);
+    }
+
+    /// Parks a trade of the earlier rules. No member may be available.
+    pub fn import_trade(&mut self, ExportedTrade { trade, is_unmatched, records }: ExportedTrade) {
+        let number = trade.trade.number;
+        if number.batch_id() == self.collecting.batch_id {
+            self.accept_trade(&trade.trade, trade.get_parties()[0]);
+        }
+        self.records.extend(records.map(|records| (number, records)));
+        self.place_trade(ParkedTrade { submitted: trade, age: number.batch_id(), is_unmatched });
+    }
+
+    /// Must be called for each accepted trade, in order of number, before any change of it.
+    #[inline]
+    pub fn accept_trade(&mut self, trade: &Trade, submitter: MemberId) {
+        self.collecting.accept_trade(trade, submitter);
+    }
+
+    /// Adds a trade that has no instruction record, and needs no match.
+    #[inline]
+    pub fn add_trade(&mut self, submitted: SubmittedTrade) {
+        let parked = ParkedTrade { submitted, age: NO_AGE, is_unmatched: false };
+        if self.are_parties_available(&submitted.trade) {
+            self.collect_trade(parked);
+        } else {
+            self.park_trade(parked, ParkingCause::PartyUnavailable);
+        }
+    }
+
+    /// Returns whether that changed anything.
+    pub fn set_available(&mut self, member: MemberId, is_available: bool) -> bool {
+        if std::mem::replace(&mut self.is_available[member.to_index()], is_available)
+            == is_available
+        {
+            return false;
+        }
+        if is_available {
+            self.is_scan_due = true;
+            return true;
+        }
+        let mut trades = self.backlog.withdraw_member(member);
+        self.frozen.iter_mut().for_each(|(_, batch)| trades.extend(batch.withdraw_member(member)));
+        trades.extend(self.collector.withdraw_member(member));
+        trades.sort_by_key(|eligible| eligible.trade.number);
+        trades
+            .into_iter()
+            .for_each(|it| self.park_trade(it.into(), ParkingCause::PartyUnavailable));
+        true
+    }
+
+    pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
+        let frozen = self.frozen.iter().map(|(trades, _)| trades);
+        let mut batches = frozen.chain([&self.collecting]).chain(&self.closed);
+        self.parked.get(number).is_some()
+            || batches.any(|trades| trades.find_locator(number).is_some())
+            || self.backlog.find_trade(number).is_some()
+    }
+
+    /// Returns the members that have waiting or parked trades, in descending order of value.
+    pub fn list_member_backlogs(&self) -> Vec<MemberBacklog> {
+        let backlogs = iter_member_ids().take(self.is_available.len()).map(|member| {
+            let parked = self.parked_totals.get(member.to_index()).copied().unwrap_or_default();
+            MemberBacklog {
+                member,
+                trade_count: self.backlog.get_summary(member).trade_count + parked.trade_count,
+                value: self.backlog.sum_amounts(member) + parked.value,
+            }
+        });
+        let mut backlogs: Vec<_> = backlogs.filter(|backlog| backlog.trade_count > 0).collect();
+        backlogs.sort_by_key(|backlog| std::cmp::Reverse(backlog.value));
+        backlogs
+    }
+
+    #[inline]
+    fn are_parties_available(&self, trade: &Trade) -> bool {
+        self.is_available[trade.buyer.to_index()] && self.is_available[trade.seller.to_index()]
+    }
+
+    /// The one definition of eligibility: `None` means that the trade is eligible.
+    fn find_parking_cause(&self, parked: &ParkedTrade) -> Option<ParkingCause> {
+        let SubmittedTrade { trade, is_submitted_by_buyer } = parked.submitted;
+        let records = self.records.get(trade.number).copied().unwrap_or_default();
+        let is_holding =
+            records.map(|record| record.is_holding(|| trade.compute_terms_digest(None)));
+        Some(match is_holding {
+            _ if records.iter().all(|record| record.is_cancel_requested()) => {
+                ParkingCause::Cancelled
+            }
+            [true, true] => ParkingCause::HeldByBoth,
+            [true, false] => ParkingCause::HeldByBuyer,
+            [false, true] => ParkingCause::HeldBySeller,
+            _ if parked.is_unmatched && is_submitted_by_buyer => ParkingCause::AwaitsSeller,
+            _ if parked.is_unmatched => ParkingCause::AwaitsBuyer,
+            _ if !self.are_parties_available(&trade) => ParkingCause::PartyUnavailable,
+            _ => return None,
+        })
+    }
+
+    /// Collects or parks a trade that is in no other place.
+    fn place_trade(&mut self, parked: ParkedTrade) {
+        match self.find_parking_cause(&parked) {
+            Some(cause) => self.park_trade(parked, cause),
+            None => self.collect_trade(parked),
+        }
+    }
+
+    #[inline]
+    fn collect_trade(&mut self, ParkedTrade { submitted, age, .. }: ParkedTrade) {
+        let SubmittedTrade { trade, is_submitted_by_buyer } = submitted;
+        self.collecting.add_trade(&trade);
+        self.collector.add(EligibleTrade { trade, age, is_submitted_by_buyer });
+    }
+
+    /// The trade must not be in a collector, a frozen batch or the backlog.
+    fn park_trade(&mut self, parked: ParkedTrade, cause: ParkingCause) {
+        let number = parked.submitted.trade.number;
+        let frozen = self.frozen.iter_mut().map(|(trades, _)| trades);
+        frozen.chain([&mut self.collecting]).for_each(|trades| trades.omit_trade(number, cause));
+        self.cancelled.extend((cause == ParkingCause::Cancelled).then_some(number));
+        self.insert_parked(parked);
+    }
+
+    fn insert_parked(&mut self, parked: ParkedTrade) {
+        let trade = parked.submitted.trade;
+        for party in [trade.buyer, trade.seller] {
+            let total = get_or_extend(&mut self.parked_totals, party);
+            total.trade_count += 1;
+            total.value += u128::from(trade.amount);
+        }
+        self.parked.insert(trade.number, parked);
+    }
+
+    fn remove_parked(&mut self, number: TradeNumber) -> Option<ParkedTrade> {
+        let parked = self.parked.remove(number)?;
+        let trade = parked.submitted.trade;
+        for party in [trade.buyer, trade.seller] {
+            let total = &mut self.parked_totals[party.to_index()];
+            total.trade_count -= 1;
+            total.value -= u128::from(trade.amount);
+        }
+        Some(parked)
+    }
+
+    /// Returns a trade that no close has selected.
+    fn find_trade(&mut self, number: TradeNumber) -> Option<ParkedTrade> {
+        if let Some(parked) = self.parked.get(number) {
+            return Some(*parked);
+        }
+        let find_key =
+            |trades: &BatchTrades| Some(trades.find_locator(number)?.to_search_key(number));
+        let eligible = find_key(&self.collecting).and_then(|key| self.collector.find_trade(&key));
+        let eligible = eligible
+            .or_else(|| {
+                self.frozen.iter().find_map(|(trades, batch)| batch.find_trade(&find_key(trades)?))
+            })
+            .or_else(|| self.backlog.find_trade(number).map(|(eligible, _)| eligible));
+        eligible.map(ParkedTrade::from)
+    }
+
+    /// Moves a trade from [`Self::find_trade`] to where it belongs, after a change of it or of its records.
+    fn update_trade(&mut self, changed: ParkedTrade) {
+        let trade = &changed.submitted.trade;
+        if self.remove_parked(trade.number).is_some() {
+            self.place_trade(changed);
+        } else if let Some(cause) = self.find_parking_cause(&changed) {
+            let is_collecting = self.collecting.find_locator(trade.number).is_some();
+            let withdrawn = is_collecting.then(|| self.collector.withdraw(trade)).flatten();
+            withdrawn
+                .or_else(|| self.frozen.iter_mut().find_map(|(_, batch)| batch.withdraw(trade)))
+                .or_else(|| self.backlog.withdraw(trade.number))
+                .expect("a trade that is not parked is eligible");
+            self.park_trade(changed, cause);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The stored form of the book.
+
+use std::{collections::BTreeSet, io};
+
+use kairn_netting::{
+    Parallelism,
+    close::{Backlog, BacklogSnapshot, Collector, EligibleTrade, InvalidSnapshot},
+};
+use kairn_protocol::TradeNumber;
+
+use super::{BatchTrades, Book, ParkedTrade};
+use crate::{
+    book_change::PartyRecords,
+    snapshot::{SnapshotReader, SnapshotWriter},
+    trade_map::TradeMap,
+};
+
+/// It copies the trades of the unsettled batches, and shares all others.
+#[derive(Clone, Debug)]
+pub(in crate::settlement::current) struct BookSnapshot {
+    /// The frozen batches, and then the collecting one.
+    batches: Vec<BatchSnapshot>,
+    backlog: BacklogSnapshot,
+    parked: TradeMap<ParkedTrade>,
+    records: TradeMap<PartyRecords>,
+    cancelled: BTreeSet<TradeNumber>,
+    is_available: Vec<bool>,
+    is_scan_due: bool,
+}
+
+#[derive(Clone, Debug)]
+struct BatchSnapshot {
+    trades: BatchTrades,
+    member_count: usize,
+    /// Each with whether it was withdrawn after the `Freeze`.
+    eligible: Vec<(EligibleTrade, bool)>,
+}
+
+impl BatchSnapshot {
+    fn write(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        let BatchTrades { batch_id, accepted, causes, earlier } = &self.trades;
+        writer.write_value(&(batch_id, self.member_count))?;
+        writer.write_items(accepted.iter().zip(causes))?;
+        writer.write_items(earlier.iter())?;
+        writer.write_items(&self.eligible)
+    }
+
+    fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
+        let (batch_id, member_count) = reader.read_value()?;
+        let mut trades = BatchTrades::new(batch_id);
+        reader.read_items(|(locator, cause)| {
+            trades.accepted.push(locator);
+            trades.causes.push(cause);
+        })?;
+        trades.earlier = reader.collect_items()?;
+        Ok(Self {
+            trades,
+            member_count,
+            eligible: reader.collect_items::<(EligibleTrade, bool), _>()?,
+        })
+    }
+
+    fn collect_trades(&self) -> Collector {
+        let mut collector = Collector::default();
+        self.eligible.iter().for_each(|(eligible, _)| collector.add(*eligible));
+        collector
+    }
+}
+
+impl BookSnapshot {
+    pub fn write(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        writer.write_value(&(self.batches.len(), &self.is_available, self.is_scan_due))?;
+        self.batches.iter().try_for_each(|batch| batch.write(writer))?;
+        writer.write_value(&self.backlog.header)?;
+        writer.write_items(&self.backlog.pages)?;
+        writer.write_items(self.parked.iter().map(|(_, parked)| parked))?;
+        writer.write_items(self.records.iter())?;
+        writer.write_items(&self.cancelled)
+    }
+
+    pub fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
+        let (batch_count, is_available, is_scan_due): (usize, _, _) = reader.read_value()?;
+        let batches =
+            (0..batch_count).map(|_| BatchSnapshot::read(reader)).collect::<io::Result<_>>()?;
+        let backlog = BacklogSnapshot {
+            header: reader.read_value()?,
+            pages: reader.collect_items::<kairn_netting::close::BacklogPage, _>()?,
+        };
+        let mut parked = TradeMap::default();
+        reader.read_items(|it: ParkedTrade| parked.insert(it.submitted.trade.number, it))?;
+        let (records, cancelled) =
+            (reader.collect_items()?, reader.collect_items::<TradeNumber, _>()?);
+        Ok(Self { batches, backlog, parked, records, cancelled, is_available, is_scan_due })
+    }
+
+    pub fn restore_book(mut self, parallelism: Parallelism) -> Result<Book, InvalidSnapshot> {
+        let collecting = self.batches.pop().ok_or(InvalidSnapshot::Header)?;
+        let frozen = self.batches.into_iter().map(|stored| {
+            let mut batch = stored.collect_trades().freeze(
+                stored.trades.batch_id,
+                stored.member_count,
+                parallelism,
+            );
+            for (eligible, _) in stored.eligible.iter().filter(|(_, is_withdrawn)| *is_withdrawn) {
+                batch.withdraw(&eligible.trade);
+            }
+            (stored.trades, batch)
+        });
+        let mut book = Book {
+            collector: collecting.collect_trades(),
+            collecting: collecting.trades,
+            frozen: frozen.collect(),
+            closed: None,
+            backlog: Backlog::restore(self.backlog, parallelism)?,
+            parked: TradeMap::default(),
+            parked_totals: Vec::new(),
+            records: self.records,
+            cancelled: self.cancelled,
+            is_available: self.is_available,
+            is_scan_due: self.is_scan_due,
+        };
+        self.parked.iter().for_each(|(_, parked)| book.insert_parked(*parked));
+        Ok(book)
+    }
+}
+
+impl Book {
+    /// It omits the closed batch.
+    pub fn take_snapshot(&self) -> BookSnapshot {
+        let frozen = self.frozen.iter().map(|(trades, batch)| BatchSnapshot {
+            trades: trades.clone(),
+            member_count: batch.member_count(),
+            eligible: batch.iter_trades().collect(),
+        });
+        let collecting = BatchSnapshot {
+            trades: self.collecting.clone(),
+            member_count: self.is_available.len(),
+            eligible: self.collector.iter_trades().map(|eligible| (eligible, false)).collect(),
+        };
+        BookSnapshot {
+            batches: frozen.chain([collecting]).collect(),
+            backlog: self.backlog.snapshot(),
+            parked: self.parked.clone(),
+            records: self.records.clone(),
+            cancelled: self.cancelled.clone(),
+            is_available: self.is_available.clone(),
+            is_scan_due: self.is_scan_due,
+        }
+    }
+}
+
+/// A clone rebuilds every index, so it takes time in proportion to the trades.
+impl Clone for Book {
+    fn clone(&self) -> Self {
+        let book = self.take_snapshot().restore_book(Parallelism::Sequential);
+        Self { closed: self.closed.clone(), ..book.expect("the book's own snapshot is valid") }
+    }
+}

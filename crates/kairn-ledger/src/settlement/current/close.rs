@@ -1,0 +1,167 @@
+//! `CloseFunding` fixes a batch's result and reserves its debits. `Settle` then applies it.
+
+use std::sync::Arc;
+
+use kairn_netting::close::{self, Funding};
+use kairn_protocol::{
+    BatchCounts, BatchReport, CertifiedStatement, Digest, Event, EventBuffer, Exclusion,
+    MerkleTree, StreamId,
+};
+
+use super::{
+    CurrentSettlement,
+    freeze::OpenBatch,
+    statements::{MemberResult, StatementInputs},
+};
+use crate::{
+    FinalTotals,
+    admitted::{AdmittedClose, AdmittedSettle},
+    book_change::SubmittedTrade,
+    member_table::{iter_member_ids, map_members},
+    settlement::{
+        cover::BatchCover,
+        progress::{Diverged, Progress, Proposal, SettlementOutput, Step},
+        recording::notify_members,
+    },
+};
+
+/// A batch whose result is fixed, and waits for its certificate.
+#[derive(Clone, Debug)]
+pub(super) struct ClosedBatch {
+    pub proposal: Arc<Proposal>,
+    pub final_totals: Arc<FinalTotals>,
+    pub members: Vec<MemberResult>,
+    cancelled: Vec<SubmittedTrade>,
+    tree: MerkleTree,
+    counts: BatchCounts,
+    exclusions: Vec<Exclusion>,
+}
+
+impl CurrentSettlement {
+    pub(super) fn close_funding<T>(
+        &mut self,
+        entry: AdmittedClose,
+        events: &mut EventBuffer,
+        on_step: &mut dyn FnMut(Option<Step>),
+        publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
+    ) -> T {
+        let batch_id = entry.batch_id;
+        assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
+        let batch = self.open_batches.pop_front().expect("a batch is funding");
+        self.record_answers(&batch);
+
+        let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
+        let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
+        let is_authorised: Vec<_> =
+            iter_member_ids().take(batch.caps.len()).map(|it| cover.is_authorised(it)).collect();
+        let is_readmission_enabled = entry.is_readmission_enabled;
+        let funding =
+            Funding { cover: &cover, is_authorised: &is_authorised, is_readmission_enabled };
+        let (trades, close) =
+            self.book.compute_close(&funding, parallelism, &mut |ended| match ended {
+                close::Step::Cover => on_step(Some(Step::Exclusion)),
+                close::Step::Exclusion => on_step(Some(Step::Readmission)),
+                close::Step::Transfers => on_step(None),
+                _ => {}
+            });
+        let cancelled = self.book.list_cancelled_trades(batch_id);
+        let inputs = StatementInputs {
+            batch: &batch,
+            trades,
+            close: &close,
+            cancelled: &cancelled,
+            cover: &cover,
+            members: &self.members,
+        };
+        let members = inputs.build_statements(parallelism);
+        let tree =
+            MerkleTree::new(&Vec::from_iter(members.iter().map(|result| result.statement_digest)));
+        let decision = (batch.digests.batch_salt, &close.decision);
+        let backlog = (Vec::new(), Digest::hash_value("kairn close decision", &decision));
+        let proposal = Arc::new(Proposal::new(
+            entry,
+            &self.chain,
+            batch.digests,
+            &tree,
+            backlog,
+            self.options,
+        ));
+
+        events.push(StreamId::NETWORK, &Event::FundingClosed { batch_id });
+        notify_members(members.len(), &Event::FundingClosed { batch_id }, events);
+        let progress = Some(Progress::FundingClosed(proposal.clone()));
+        let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
+
+        let final_totals = Arc::new(self.book.apply_close(&close, &cancelled, parallelism));
+        for ((state, account), result) in
+            self.members.iter_mut().zip(&mut self.register.accounts).zip(&members)
+        {
+            account.draw_standing_caps(&result.standing_draws);
+            state.summary = result.summary;
+        }
+        let counts = BatchCounts {
+            cancelled_count: cancelled.len() as u64,
+            backlog_count: members.iter().map(|result| result.summary.trade_count).sum::<u64>() / 2,
+            ..close.counts
+        };
+        let exclusions = close.decision.exclusions;
+        self.closed_batch = Some(ClosedBatch {
+            proposal,
+            final_totals,
+            members,
+            cancelled,
+            tree,
+            counts,
+            exclusions,
+        });
+        published
+    }
+
+    /// Marks the members that did not answer as absent, and tells the backlog which caps have changed.
+    fn record_answers(&mut self, batch: &OpenBatch) {
+        let answers = batch.calls.iter().zip(&batch.caps);
+        for ((member, state), (call, caps)) in iter_member_ids().zip(&mut self.members).zip(answers)
+        {
+            state.is_absent |= call.has_trades && caps.is_none() && !state.is_suspended;
+            let backlog = self.book.backlog_mut();
+            match (std::mem::replace(&mut state.last_caps, caps.clone()), caps) {
+                (Some(last_caps), Some(caps)) => caps
+                    .iter_differences(&last_caps)
+                    .for_each(|it| backlog.note_cover_change(member, it)),
+                (None, None) => {}
+                _ => backlog.note_member_change(member),
+            }
+        }
+    }
+
+    pub(super) fn settle_batch<T>(
+        &mut self,
+        settle: AdmittedSettle,
+        events: &mut EventBuffer,
+        publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
+    ) -> Result<T, Diverged> {
+        let AdmittedSettle { certificate, chain, is_snapshot_due } = settle;
+        let batch = self.closed_batch.take().expect("the stages agree on the phase");
+        let ClosedBatch { proposal, members, cancelled, tree, counts, exclusions, .. } = batch;
+        proposal.check_certificate(&chain)?;
+        self.chain = chain;
+        self.settled_trade_count += counts.settled_count + counts.cancelled_count;
+        for (member, result) in iter_member_ids().zip(&members) {
+            let (proof, statement) =
+                (tree.build_proof(member.to_index()), result.statement.clone());
+            let statement =
+                CertifiedStatement { certificate: certificate.clone(), proof, statement };
+            events.push(member.into(), &Event::Settled(Box::new(statement)));
+        }
+        let report = Box::new(BatchReport { certificate, counts, exclusions });
+        events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
+        let progress = Some(Progress::Settled { report, is_snapshot_due });
+        let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
+
+        let parallelism = self.options.choose_parallelism(counts.settled_count as usize);
+        let accounts = self.register.accounts.iter_mut().zip(&members);
+        map_members(parallelism, accounts, |_, (account, result)| account.apply_nets(&result.nets));
+        self.book.remove_final_trades(&cancelled);
+        Ok(published)
+    }
+}

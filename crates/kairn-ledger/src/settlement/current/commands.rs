@@ -1,0 +1,244 @@
+//! Applies admitted commands, and emits their events.
+
+use std::sync::Arc;
+
+use kairn_protocol::{
+    Event, EventBuffer, MemberId, Outcome, PublicKey, Receipt, Rejection, Signature, StreamId,
+    SubmissionNotice, TradeNumber,
+};
+
+use super::{CurrentSettlement, Member};
+use crate::{
+    admitted::{
+        AcceptedRow, Action, AdmittedCommand, AdmittedRows, Effect, Reply, Request,
+        RoutedInstruction,
+    },
+    book_change::BookChange,
+    settlement::{
+        recording::{Notices, notify_members, push_notices, record_command},
+        register::Account,
+    },
+};
+
+impl CurrentSettlement {
+    pub(super) fn apply_command(
+        &mut self,
+        mut command: AdmittedCommand,
+        events: &mut EventBuffer,
+    ) -> Option<Reply> {
+        let (signer, sequence) = (command.signed.signer, command.signed.sequence);
+        match std::mem::replace(&mut command.action, Action::Repeated) {
+            Action::Repeated => {
+                let outcome = self.outcomes.get(&signer).and_then(|window| window.get(sequence));
+                Some(command.build_reply(outcome.expect("a deferred outcome is stored").clone()))
+            }
+            // The last groups of the earlier rules can be repeated, but their holds are forgotten.
+            Action::RepeatedConflicts(_) => {
+                let next_sequence = sequence + 1;
+                Some(command.build_reply(Outcome::Rejected(Rejection::SequenceOutsideWindow {
+                    next_sequence,
+                })))
+            }
+            Action::Conflicts(_) => unreachable!("rules 6 have no such group"),
+            Action::Decided(outcome, effect) => {
+                let signature = command.signed.signature;
+                if !(self.options.skips_trade_events && matches!(effect, Effect::Rows(_))) {
+                    record_command(command.index_in_entry, command.signed, outcome, events);
+                }
+                self.apply_effect(effect, signature, events);
+                None
+            }
+            Action::Deferred(request) => {
+                let redemption = match request {
+                    Request::Withdraw(member, withdrawal) => {
+                        Some(Event::Redeemed { member, withdrawal })
+                    }
+                    _ => None,
+                };
+                let mut notices = Notices::new();
+                let result = self.apply_request(request, command.version, &mut notices);
+                let redemption = redemption.filter(|_| result.is_ok());
+                let outcome = result.map_or_else(Outcome::Rejected, Outcome::Applied);
+                Arc::make_mut(self.outcomes.entry(signer).or_default())
+                    .insert(sequence, outcome.clone());
+                let reply = command.build_reply(outcome.clone());
+                record_command(command.index_in_entry, command.signed, outcome, events);
+                push_notices(notices, events);
+                redemption.inspect(|event| events.push(StreamId::NETWORK, event));
+                Some(reply)
+            }
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect, signature: Signature, events: &mut EventBuffer) {
+        match effect {
+            Effect::None => {}
+            Effect::Trades(..) => unreachable!("rules 6 have no such group"),
+            Effect::Rows(rows) => self.collect_rows(*rows, events),
+            Effect::AdmitMembers { keys, is_recovering } => keys
+                .into_iter()
+                .for_each(|key| self.admit_member(key, signature, is_recovering, events)),
+            Effect::SetSuspended(member, is_suspended) => {
+                self.members[member.to_index()].is_suspended = is_suspended;
+                events.push(member.into(), &Event::SuspensionChanged { is_suspended });
+                self.update_availability(member, events);
+            }
+            Effect::SetUpgraded(member, is_upgraded) => {
+                self.members[member.to_index()].is_outdated = !is_upgraded;
+                self.update_availability(member, events);
+            }
+            Effect::ReportReady(member) => self.members[member.to_index()].is_absent = false,
+            Effect::SetFundingEnabled(member, is_enabled) => {
+                self.set_funding_switch(member, is_enabled)
+            }
+            Effect::AnnouncePause { is_paused } => {
+                notify_members(self.members.len(), &Event::PauseChanged { is_paused }, events)
+            }
+            Effect::RevokeAuthorisations(member) => self.revoke_authorisations(member),
+        }
+    }
+
+    fn admit_member(
+        &mut self,
+        key: PublicKey,
+        signature: Signature,
+        is_recovering: bool,
+        events: &mut EventBuffer,
+    ) {
+        let (member, first_batch) =
+            (MemberId(self.members.len() as u16), self.book.collecting_batch());
+        self.members
+            .push(Member { funding_switch: is_recovering.then_some(false), ..Member::default() });
+        self.register.accounts.push(Account::new(member, signature));
+        self.book.add_member(true);
+        events.push(member.into(), &Event::Admitted { member, first_batch, key });
+        if is_recovering {
+            events.push(member.into(), &Event::PermissionsReset);
+        }
+    }
+
+    fn update_availability(&mut self, member: MemberId, events: &mut EventBuffer) {
+        let Member { is_suspended, is_outdated, .. } = self.members[member.to_index()];
+        let is_available = !is_suspended && !is_outdated;
+        if self.book.set_available(member, is_available) {
+            notify_members(
+                self.members.len(),
+                &Event::AvailabilityChanged { member, is_available },
+                events,
+            );
+        }
+    }
+
+    fn apply_request(
+        &mut self,
+        request: Request,
+        version: u64,
+        notices: &mut Notices,
+    ) -> Result<Receipt, Rejection> {
+        match request {
+            Request::Deposit(deposits) => {
+                self.register.credit_deposits(&deposits, notices)?;
+                deposits
+                    .iter()
+                    .for_each(|it| self.book.backlog_mut().note_cover_change(it.member, it.asset));
+            }
+            Request::DepositOnce(rows) => {
+                let (receipt, deposits) = self.register.credit_references(
+                    &rows,
+                    &mut self.uncredited_references,
+                    notices,
+                )?;
+                deposits
+                    .iter()
+                    .for_each(|it| self.book.backlog_mut().note_cover_change(it.member, it.asset));
+                return Ok(receipt);
+            }
+            Request::Withdraw(member, withdrawal) => {
+                let reserved = self.get_reserved(member, withdrawal.asset);
+                self.register.withdraw_asset(member, withdrawal, reserved)?;
+                self.book.backlog_mut().note_cover_change(member, withdrawal.asset);
+            }
+            Request::Authorise(member, increments) => {
+                self.raise_standing_caps(member, version, &increments)?
+            }
+            Request::Revoke(member, asset) => {
+                return Ok(Receipt::Revoked {
+                    amount: self.revoke_standing_cap(member, version, asset),
+                });
+            }
+            Request::AuthoriseBatch { member, authorisation, is_automatic } => {
+                self.authorise_batch(member, version, authorisation, is_automatic)?
+            }
+            Request::InstructTrades { hand_overs, items } => {
+                self.apply_changes(hand_overs, notices);
+                let outcomes = items.into_iter().map(|item| match item {
+                    RoutedInstruction::Decided(outcome) => outcome,
+                    RoutedInstruction::Forwarded(it) => self.book.apply_instruction(it, notices),
+                });
+                return Ok(Receipt::InstructionOutcomes(outcomes.collect()));
+            }
+            Request::RequireMatch(member, numbers) => {
+                let trades =
+                    numbers.into_iter().filter_map(|it| self.book.require_match(member, it));
+                let changes = trades.flat_map(|trade| {
+                    [trade.buyer, trade.seller].map(|party| (party, trade.number))
+                });
+                add_match_notices(changes.collect(), false, notices);
+            }
+            Request::Instruct(..) | Request::InstructEach(..) => {
+                unreachable!("rules 6 have no such request")
+            }
+        }
+        Ok(Receipt::Done)
+    }
+
+    fn collect_rows(&mut self, rows: AdmittedRows, events: &mut EventBuffer) {
+        let (submitter, trade_date) = (rows.submitter, rows.group.trade_date);
+        for AcceptedRow { row, number, is_unmatched } in rows.iter_accepted() {
+            let (trade, receiver) = (row.terms.to_trade(submitter, number), row.terms.counterparty);
+            self.book.accept_trade(&trade, submitter);
+            self.accepted_trade_count += 1;
+            for party in [submitter, receiver] {
+                let hasher = &mut self.members[party.to_index()].trade_hasher;
+                hasher.add_trade(number, trade_date, &row.trade_id, &trade.to_terms(party));
+            }
+            if !self.options.skips_trade_events {
+                let (trade_id, terms) = (row.trade_id, trade.to_terms(receiver));
+                let optional_terms = row.optional_terms.as_deref().cloned().unwrap_or_default();
+                let notice = SubmissionNotice {
+                    number,
+                    trade_date,
+                    trade_id,
+                    terms,
+                    is_unmatched,
+                    optional_terms,
+                };
+                events.push(receiver.into(), &Event::CounterpartySubmitted(notice));
+            }
+        }
+        let mut notices = Notices::new();
+        self.apply_changes(rows.changes, &mut notices);
+        push_notices(notices, events);
+    }
+
+    pub(super) fn apply_changes(&mut self, changes: Vec<BookChange>, notices: &mut Notices) {
+        let mut matches = Vec::new();
+        changes
+            .into_iter()
+            .for_each(|change| self.book.apply_change(change, &mut matches, notices));
+        add_match_notices(matches, true, notices);
+    }
+}
+
+/// Adds one notice for each member of `changes`, with its trades in ascending order.
+fn add_match_notices(
+    mut changes: Vec<(MemberId, TradeNumber)>,
+    is_matched: bool,
+    notices: &mut Notices,
+) {
+    changes.sort_unstable();
+    notices.extend(changes.chunk_by(|left, right| left.0 == right.0).map(|changes| {
+        let trades = changes.iter().map(|(_, number)| *number).collect();
+        (changes[0].0, Event::MatchChanged { trades, is_matched })
+    }));
+}

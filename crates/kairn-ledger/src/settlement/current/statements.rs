@@ -1,0 +1,144 @@
+//! Builds each member's statement from a close, and checks the close against the register.
+
+use bytes::Bytes;
+use kairn_netting::{
+    Parallelism,
+    close::{Blocker, Close},
+};
+use kairn_protocol::{
+    AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Statement,
+    StatementExtension, TradeNumber, TradeNumberSet, compute_statement_digest, encode,
+};
+
+use super::{Member, book::BatchTrades, freeze::OpenBatch};
+use crate::{
+    book_change::SubmittedTrade,
+    member_table::map_members,
+    settlement::{
+        cover::{BatchCover, compute_standing_draws},
+        nets::{assert_zero_sum, compute_balances, sum_transfers},
+    },
+};
+
+/// One member's part of a closed batch.
+#[derive(Clone, Debug)]
+pub(super) struct MemberResult {
+    /// The non-zero changes of balance, in ascending order of asset. The debits are reserved.
+    pub nets: Vec<(AssetId, i64)>,
+    pub standing_draws: Vec<AssetAmount>,
+    pub summary: BacklogSummary,
+    pub statement: Bytes,
+    pub statement_digest: Digest,
+}
+
+/// The trades that one member's statement names.
+#[derive(Clone, Default)]
+struct ListedTrades {
+    /// Each with the reason why it does not settle, or `None` if it does.
+    outcomes: Vec<(TradeNumber, Option<RollReason>)>,
+    cancelled: TradeNumberSet,
+}
+
+pub(super) struct StatementInputs<'a> {
+    pub batch: &'a OpenBatch,
+    pub trades: &'a BatchTrades,
+    pub close: &'a Close,
+    pub cancelled: &'a [SubmittedTrade],
+    pub cover: &'a BatchCover<'a>,
+    pub members: &'a [Member],
+}
+
+impl StatementInputs<'_> {
+    pub fn build_statements(&self, parallelism: Parallelism) -> Vec<MemberResult> {
+        let mut lists = vec![ListedTrades::default(); self.batch.calls.len()];
+        let earlier = self.trades.iter_earlier().map(|(number, trade)| (number, trade, [None; 2]));
+        let omitted = (self.trades.iter_omitted())
+            .map(|(number, trade, cause)| (number, trade, cause.to_roll_reasons().map(Some)));
+        for (number, trade, reasons) in earlier.chain(omitted) {
+            for (party, reason) in [trade.buyer, trade.seller].into_iter().zip(reasons) {
+                lists[party.to_index()].outcomes.push((number, reason));
+            }
+        }
+        for SubmittedTrade { trade, .. } in self.cancelled {
+            [trade.buyer, trade.seller]
+                .iter()
+                .for_each(|it| lists[it.to_index()].cancelled.push(trade.number));
+        }
+        let results = map_members(parallelism, lists, |member, list| {
+            self.build_result(member, list)
+                .expect("a debit exceeds its balance, or a net exceeds the supply")
+        });
+        assert_zero_sum(results.iter().map(|result| &result.nets[..]));
+        results
+    }
+
+    fn build_result(&self, member: MemberId, listed: ListedTrades) -> Option<MemberResult> {
+        let (ListedTrades { mut outcomes, cancelled }, index) = (listed, member.to_index());
+        let mut transfers = self.close.cash_transfers.get(member).to_vec();
+        for shard in &self.close.shards {
+            transfers.extend_from_slice(shard.transfers.get(member));
+            outcomes.extend(shard.trade_changes.get(member).iter().map(|change| {
+                (
+                    change.number,
+                    change.blocker.map(|it| convert_to_reason(it, change.buyer == member)),
+                )
+            }));
+        }
+        transfers.sort_by_key(|transfer| transfer.asset);
+        // An earlier trade that joined this batch and rolls is listed twice. Its reason sorts first.
+        outcomes.sort_unstable_by_key(|(number, reason)| (*number, reason.is_none()));
+        outcomes.dedup_by_key(|(number, _)| *number);
+
+        let (mut summary, mut retried) = (self.members[index].summary, TradeNumberSet::default());
+        let mut rolled = RollReason::ALL.map(|reason| (reason, TradeNumberSet::default()));
+        for (number, reason) in outcomes {
+            let is_earlier = number.batch_id() < self.batch.batch_id;
+            if is_earlier {
+                retried.push(number);
+            }
+            if let Some(reason) = reason {
+                rolled[reason as usize].1.push(number);
+            }
+            summary.add_trade(number, i64::from(reason.is_some()) - i64::from(is_earlier));
+        }
+        cancelled.iter().for_each(|number| summary.add_trade(number, -1));
+
+        let (nets, account, call) =
+            (sum_transfers(&transfers)?, &self.cover.accounts[index], self.batch.calls[index]);
+        let statement = Statement {
+            batch_id: self.batch.batch_id,
+            member,
+            call_digest: call.digest,
+            retried,
+            transfers,
+            balances: compute_balances(account, &nets)?,
+            standing_draws: compute_standing_draws(self.cover, member, &nets),
+            rolled: rolled.into_iter().filter(|(_, numbers)| !numbers.is_empty()).collect(),
+            cancelled,
+            shortfalls: Vec::new(),
+            movements_digest: account.movements_digest,
+            salt: account.statement_salt,
+            extension: StatementExtension {
+                backlog: summary,
+                trades_digest: Some(call.trades_digest),
+            },
+        };
+        let encoded = Bytes::from(encode(&statement));
+        Some(MemberResult {
+            nets,
+            standing_draws: statement.standing_draws,
+            summary,
+            statement_digest: compute_statement_digest(&encoded),
+            statement: encoded,
+        })
+    }
+}
+
+fn convert_to_reason(blocker: Blocker, is_buyer: bool) -> RollReason {
+    match (blocker, is_buyer) {
+        (Blocker::Cash, true) => RollReason::OwnCash,
+        (Blocker::Cash, false) => RollReason::CounterpartyCash,
+        (Blocker::Securities, true) => RollReason::CounterpartySecurities,
+        (Blocker::Securities, false) => RollReason::OwnSecurities,
+    }
+}

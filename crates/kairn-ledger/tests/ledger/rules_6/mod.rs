@@ -1,0 +1,11 @@
+//! Rules 6. Every entry of every test also passes the `observer`.
+
+mod activation;
+mod caps;
+mod instructions;
+mod matching;
+mod network;
+mod observer;
+mod quotas;
+mod random_histories;
+mod streams;

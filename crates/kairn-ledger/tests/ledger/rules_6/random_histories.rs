@@ -1,0 +1,238 @@
+//! Random commands in every phase of overlapping batches.
+
+use kairn_protocol::*;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::network::*;
+use crate::network::{CASH, build_purchase};
+
+const MEMBER_COUNT: u16 = 4;
+/// Two of the instruments share a shard of the close.
+const ASSETS: [AssetId; 4] = [CASH, AssetId(1), AssetId(2), AssetId(65)];
+
+struct Generator {
+    rng: ChaCha8Rng,
+    market: Market,
+    /// Each submitted id, with its terms. The number is that of its acceptance, if any.
+    trades: Vec<(String, Trade)>,
+    step_index: u64,
+}
+
+impl Generator {
+    fn pick_member(&mut self) -> MemberId {
+        MemberId(self.rng.random_range(0..MEMBER_COUNT))
+    }
+
+    fn pick_amount(&mut self) -> AssetAmount {
+        AssetAmount {
+            asset: *ASSETS.choose(&mut self.rng).unwrap(),
+            amount: self.rng.random_range(1..60),
+        }
+    }
+
+    /// Returns the version of a request that may have been delayed.
+    fn pick_version(&mut self) -> u64 {
+        self.step_index.saturating_sub(self.rng.random_range(0..20))
+    }
+
+    /// Returns a recent trade, and one of its parties.
+    fn pick_trade(&mut self) -> Option<(String, Trade, MemberId)> {
+        let (trade_id, trade) =
+            self.trades[self.trades.len().saturating_sub(25)..].choose(&mut self.rng)?.clone();
+        Some((trade_id, trade, *[trade.buyer, trade.seller].choose(&mut self.rng)?))
+    }
+
+    fn submit_new_trade(&mut self) {
+        let (buyer, seller, instrument) =
+            (self.pick_member(), self.pick_member(), ASSETS[self.rng.random_range(1..4)]);
+        let terms = build_purchase(
+            seller,
+            instrument,
+            self.rng.random_range(1..20),
+            self.rng.random_range(1..40),
+        );
+        let (mut trade, trade_id) =
+            (terms.to_trade(buyer, TradeNumber(0)), format!("T{}", self.rng.random_range(0..400)));
+        let submitter = if self.rng.random() { buyer } else { seller };
+        let row = TermsRow {
+            is_held: self.rng.random_ratio(1, 20),
+            ..build_row(&trade_id, trade.to_terms(submitter))
+        };
+        if let RowResult::Accepted { number, .. } = self.market.submit_row(submitter, row) {
+            trade.number = number;
+        }
+        self.trades.push((trade_id, trade));
+    }
+
+    fn repeat_trade(&mut self) {
+        let Some((trade_id, mut trade, party)) = self.pick_trade() else { return };
+        trade.amount += u64::from(self.rng.random_ratio(1, 12));
+        let (terms, version) = (trade.to_terms(party), RequestVersion(self.pick_version()));
+        let row = match self.rng.random() {
+            true => build_match(party, &trade_id, terms, trade.number),
+            false => Row::Terms(TermsRow {
+                version,
+                is_held: self.rng.random_ratio(1, 20),
+                ..build_row(&trade_id, terms)
+            }),
+        };
+        self.market.submit_rows(party, &[row]);
+    }
+
+    fn instruct_trade(&mut self) {
+        let Some((trade_id, trade, party)) = self.pick_trade() else { return };
+        let release =
+            TradeInstruction::Release { accepted_terms: Some(trade.compute_terms_digest(None)) };
+        let instructions = [
+            TradeInstruction::Hold,
+            release,
+            release,
+            release,
+            TradeInstruction::Dispute,
+            TradeInstruction::Cancel,
+        ];
+        let (instruction, version) =
+            (*instructions.choose(&mut self.rng).unwrap(), self.pick_version());
+        let reference = if self.rng.random() {
+            build_id(&trade_id)
+        } else {
+            TradeReference::Number(trade.number)
+        };
+        if self.rng.random_ratio(1, 10) {
+            self.market.send(party, version, Command::RequireMatch { trades: vec![trade.number] });
+        } else {
+            self.market.instruct(party, version, reference, instruction);
+        }
+    }
+
+    fn send_account_command(&mut self) {
+        let (member, amount, version) =
+            (self.pick_member(), self.pick_amount(), self.pick_version());
+        let mode = if self.rng.random() { AgreementMode::Matched } else { AgreementMode::Trusted };
+        let limit = AgreementLimit::new(mode, self.rng.random_ratio(1, 4).then_some(200));
+        let command = match self.rng.random_range(0..5) {
+            0 => Command::Withdraw(amount),
+            1 => Command::Authorise(vec![amount]),
+            2 => Command::Revoke { asset: amount.asset },
+            3 => Command::SetAgreements(vec![Agreement { submitter: self.pick_member(), limit }]),
+            _ => Command::ReportFundingEnabled { is_enabled: self.rng.random_ratio(5, 6) },
+        };
+        self.market.send(member, version, command);
+    }
+
+    fn advance_pipeline(&mut self) {
+        let PipelineState { last_frozen, last_closed, last_settled, .. } =
+            self.market.ledger.admission().pipeline();
+        if last_frozen == last_settled || self.rng.random_ratio(1, 4) {
+            self.market.freeze_batch();
+        } else if last_closed > last_settled {
+            self.market.apply(self.market.ledger.build_settle_entry().unwrap());
+        } else {
+            for member in self.market.list_members() {
+                let cash_cap = if self.rng.random_ratio(1, 6) { 20 } else { u64::MAX };
+                let caps = Some(self.pick_amount())
+                    .filter(|cap| cap.asset != CASH && self.rng.random_ratio(1, 6));
+                if self.rng.random_ratio(7, 8) {
+                    self.market.answer_call(
+                        member,
+                        last_closed.next(),
+                        cash_cap,
+                        Vec::from_iter(caps),
+                    );
+                }
+            }
+            self.market.apply(Entry::CloseFunding { batch_id: last_closed.next() });
+        }
+    }
+
+    fn apply_step(&mut self) {
+        self.step_index += 1;
+        match self.rng.random_range(0..100) {
+            ..25 => self.submit_new_trade(),
+            25..50 => self.repeat_trade(),
+            50..62 => self.instruct_trade(),
+            62..70 => self.send_account_command(),
+            70..80 => {
+                let (member, AssetAmount { asset, amount }) =
+                    (self.pick_member(), self.pick_amount());
+                self.market.deposit(member, asset, amount);
+            }
+            80..83 => {
+                let (member, is_suspended) = (self.pick_member(), self.rng.random_ratio(1, 5));
+                self.market.operate(Command::SetSuspended { member, is_suspended });
+            }
+            _ => self.advance_pipeline(),
+        }
+    }
+
+    /// Removes every obstacle, so that each trade that is not cancelled settles.
+    fn drain_trades(&mut self) {
+        let (market, version) = (&mut self.market, self.step_index + 1);
+        market.ledger.build_settle_entry().map(|entry| market.apply(entry));
+        while let Some(batch_id) = market.ledger.settlement().get_funding_batch() {
+            market.settle_batch(batch_id);
+        }
+        for member in market.list_members() {
+            market.operate(Command::SetSuspended { member, is_suspended: false });
+            market.send(member, version, Command::ReportFundingEnabled { is_enabled: true });
+            ASSETS.into_iter().for_each(|asset| market.deposit(member, asset, 1_000_000));
+        }
+        for trade in market.observer.list_pending_trades() {
+            let release = TradeInstruction::Release {
+                accepted_terms: Some(trade.compute_terms_digest(None)),
+            };
+            let trade_id = market.observer.get_trade_id(trade.number);
+            for party in [trade.buyer, trade.seller] {
+                market.instruct(party, version, TradeReference::Number(trade.number), release);
+                market.submit_row(party, build_row(trade_id.as_str(), trade.to_terms(party)));
+            }
+        }
+        market.run_batch();
+        market.run_batch();
+    }
+}
+
+fn generate_history(seed: u64) -> Market {
+    let market = Market::new(MEMBER_COUNT, AgreementMode::Matched);
+    let mut generator = Generator {
+        rng: ChaCha8Rng::seed_from_u64(seed),
+        market,
+        trades: Vec::new(),
+        step_index: 0,
+    };
+    (0..600).for_each(|_| generator.apply_step());
+    generator.drain_trades();
+    generator.market
+}
+
+#[test]
+fn every_trade_becomes_final_once_and_each_batch_passes_the_observer() {
+    let (mut settled_count, mut cancelled_count) = (0, 0);
+    for seed in 0..40 {
+        let market = generate_history(seed);
+        assert_eq!(market.observer.list_pending_trades(), [], "seed {seed}");
+        assert_eq!(market.ledger.settlement().list_member_backlogs(), []);
+        settled_count += market.observer.settled.len();
+        cancelled_count += market.observer.cancelled.len();
+    }
+    assert!(
+        settled_count > 2_000 && cancelled_count > 20,
+        "{settled_count} settled, {cancelled_count} cancelled"
+    );
+}
+
+#[test]
+fn replica_that_restarts_after_every_entry_has_the_same_events_and_snapshots() {
+    for seed in 100..104 {
+        let [mut running, mut restarting] =
+            [(); 2].map(|()| Market::from_parameters(Parameters::default()).ledger);
+        for entry in generate_history(seed).log {
+            let [expected, actual] =
+                [&mut running, &mut restarting].map(|it| it.apply(entry.clone()).unwrap().replies);
+            assert_eq!((actual, restarting.events()), (expected, running.events()), "seed {seed}");
+            assert!(write_snapshot(&restarting) == write_snapshot(&running), "seed {seed}");
+            restart_ledger(&mut restarting);
+        }
+    }
+}
