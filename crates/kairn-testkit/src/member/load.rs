@@ -256,6 +256,12 @@ impl OpenLoop<'_> {
             follow_ups.extend(follow_up.map(|it| (trades.len(), trade.time_us, it)));
             trades.push(ScheduledTrade { time_us: plan.scale_time_us(trade.time_us), ..trade });
         }
+        tracing::trace!(
+            member = %self.member.id,
+            trade_count = trades.len(),
+            delay_sum_us = trades.iter().map(|trade| time_us - trade.time_us).sum::<u64>(),
+            "submitting"
+        );
         self.counters.submitted_count.fetch_add(trades.len() as u64, Relaxed);
         self.unanswered_count += trades.len();
         self.queued_count += trades.len();

@@ -118,7 +118,8 @@ pub async fn drain_run(
         workload.drain_remote_members(plan, &authorities, &auditor).await?;
     } else {
         let start_time_ms = wait_for_first_close(&auditor).await? - plan.compute_first_close_ms();
-        play_deposits(plan, &authorities, recorder.clock.with_start_time(start_time_ms)).await?;
+        play_deposits(plan, &authorities, &auditor, recorder.clock.with_start_time(start_time_ms))
+            .await?;
     }
     file.close()
 }

@@ -155,7 +155,7 @@ impl Cluster<'_> {
             actions.play_actions(group.get_clock()).await
         };
         let events = play_events(group, &self.authorities, &monitor.client);
-        let deposits = play_deposits(plan, &self.authorities, group.get_clock());
+        let deposits = play_deposits(plan, &self.authorities, &monitor.client, group.get_clock());
         let load = try_join5(events, group.play_trades(), play_actions, deposits, faults);
         let load_duration = Duration::from_millis(plan.compute_load_duration_ms());
         let timeout = options.phase_timeout.map(|timeout| load_duration + timeout);
