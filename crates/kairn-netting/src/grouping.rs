@@ -73,6 +73,10 @@ impl<T: Copy> Grouped<T> {
         &self.values
     }
 
+    pub fn into_values(self) -> Vec<T> {
+        self.values
+    }
+
     pub fn count_values(&self) -> usize {
         self.values.len()
     }

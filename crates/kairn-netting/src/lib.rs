@@ -3,6 +3,7 @@
 
 pub mod close;
 mod cover;
+pub mod gridlock;
 mod grouping;
 pub mod legacy;
 mod pairs;

@@ -45,6 +45,18 @@ impl Parallelism {
         }
     }
 
+    /// Calls both functions, and returns their results.
+    pub(crate) fn join<A: Send, B: Send>(
+        self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match self {
+            Self::Sequential => (first(), second()),
+            Self::CurrentPool => rayon::join(first, second),
+        }
+    }
+
     /// Returns `length` copies of `value`. The page faults of a large vector cost as much as the
     /// computation that fills it, so they are spread over the threads too.
     pub(crate) fn allocate<T: Copy + Send + Sync>(self, value: T, length: usize) -> Vec<T> {

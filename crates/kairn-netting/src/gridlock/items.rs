@@ -1,0 +1,189 @@
+//! Converts the candidates to *items*: all selected, largest first, in 64-bit arithmetic.
+
+use hashbrown::HashMap;
+
+use super::{Candidate, Problem};
+use crate::grouping::Grouped;
+
+/// The limit on a slack, and on the sums of the items' amounts and quantities. No slack or flow can
+/// then overflow an `i64`, and no product of two such values an `i128`.
+pub(super) const MAX_SUM: i64 = 1 << 61;
+/// The position that stands for all those which no selection can make short.
+pub(super) const AMPLE_POSITION: u32 = 0;
+/// The cost of dropping one unit of value of weight 1.
+const COST_PER_WEIGHT: u16 = 16;
+/// Weights are rounded down to this many significant bits, which bounds the arcs of a pair.
+const WEIGHT_BITS: u32 = 3;
+/// Amounts that agree in this many bits after the highest are of one size class.
+const SIZE_CLASS_BITS: u32 = 5;
+const SIZE_CLASS_COUNT: usize = 64 << SIZE_CLASS_BITS;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Item {
+    pub amount: i64,
+    pub quantity: i64,
+    pub buyer_position: u32,
+    pub seller_position: u32,
+    pub candidate_index: u32,
+    pub buyer: u16,
+    pub seller: u16,
+    /// The cost of dropping one unit of its value.
+    pub cost: u16,
+    pub is_selected: bool,
+    pub was_selected: bool,
+    /// It is not selected, and only the last step may select it.
+    pub is_fixed: bool,
+}
+
+impl Item {
+    /// Returns the securities position whose slack falls if the item is toggled.
+    #[inline]
+    pub fn get_charged_position(&self) -> usize {
+        (if self.is_selected { self.buyer_position } else { self.seller_position }) as usize
+    }
+}
+
+/// Returns a number that falls as `amount` rises. Amounts of one class differ by at most 3%, and 0 has
+/// a class of its own.
+#[inline]
+pub(super) fn get_size_class(amount: i64) -> usize {
+    let shift = (amount | 1).ilog2().saturating_sub(SIZE_CLASS_BITS);
+    SIZE_CLASS_COUNT - 1 - (((shift as usize) << SIZE_CLASS_BITS) + (amount >> shift) as usize)
+}
+
+pub(super) struct ItemTable {
+    /// In ascending order of size class.
+    pub items: Vec<Item>,
+    /// By size class: the index of its first item. One more entry ends the last class.
+    pub class_starts: Vec<usize>,
+    /// The slacks with every item selected.
+    pub cash_slacks: Vec<i64>,
+    pub securities_slacks: Vec<i64>,
+}
+
+impl ItemTable {
+    pub fn new(problem: &Problem) -> Self {
+        let size_limit = compute_size_limit(problem.candidates);
+        let candidates = (0u32..).zip(problem.candidates).filter(move |(_, candidate)| {
+            candidate.amount.max(candidate.quantity) < size_limit
+                && candidate.buyer != candidate.seller
+                && (candidate.buyer_position != candidate.seller_position
+                    || candidate.quantity == 0)
+        });
+
+        let clamp_slacks = |slacks: &[i128]| {
+            Vec::from_iter(slacks.iter().map(|slack| (*slack).clamp(0, MAX_SUM.into()) as i64))
+        };
+        let mut cash_slacks = clamp_slacks(problem.cash_slacks);
+        // The slack of each position with all its deliveries selected, and none of its receipts.
+        let mut min_slacks = clamp_slacks(problem.securities_slacks);
+        for (_, candidate) in candidates.clone() {
+            let (position, amount) = match candidate.is_selected {
+                true => (candidate.buyer_position, 0),
+                false => (candidate.seller_position, candidate.amount as i64),
+            };
+            min_slacks[position as usize] -= candidate.quantity as i64;
+            cash_slacks[candidate.buyer.to_index()] -= amount;
+            cash_slacks[candidate.seller.to_index()] += amount;
+        }
+        let mut securities_slacks = vec![MAX_SUM];
+        let positions = Vec::from_iter(min_slacks.into_iter().map(|min_slack| {
+            if min_slack >= 0 {
+                return AMPLE_POSITION;
+            }
+            securities_slacks.push(min_slack);
+            securities_slacks.len() as u32 - 1
+        }));
+
+        let items = candidates.map(|(index, candidate)| {
+            (get_size_class(candidate.amount as i64), convert_to_item(index, candidate, &positions))
+        });
+        let items = Grouped::new(SIZE_CLASS_COUNT, items);
+        let class_starts = Vec::from_iter((0..=SIZE_CLASS_COUNT).map(|it| items.count_before(it)));
+        let items = items.into_values();
+        for item in &items {
+            securities_slacks[item.buyer_position as usize] += item.quantity;
+        }
+        Self { items, class_starts, cash_slacks, securities_slacks }
+    }
+}
+
+/// Returns the highest power of two such that the smaller candidates sum to at most `MAX_SUM`.
+fn compute_size_limit(candidates: &[Candidate]) -> u64 {
+    let mut sums_by_width = [0u128; 65];
+    for size in candidates.iter().map(|candidate| candidate.amount.max(candidate.quantity)) {
+        sums_by_width[(u64::BITS - size.leading_zeros()) as usize] += u128::from(size);
+    }
+    let mut sum = 0;
+    let fitting_widths = sums_by_width[1..=61].iter().take_while(|width_sum| {
+        sum += **width_sum;
+        sum <= MAX_SUM as u128
+    });
+    1 << fitting_widths.count()
+}
+
+#[inline]
+fn convert_to_item(candidate_index: u32, candidate: &Candidate, positions: &[u32]) -> Item {
+    let get_position = |position: u32| match candidate.quantity {
+        0 => AMPLE_POSITION,
+        _ => positions[position as usize],
+    };
+    let weight = u16::from(candidate.weight.max(1));
+    let shift = (weight.ilog2() + 1).saturating_sub(WEIGHT_BITS);
+    Item {
+        amount: candidate.amount as i64,
+        quantity: candidate.quantity as i64,
+        buyer_position: get_position(candidate.buyer_position),
+        seller_position: get_position(candidate.seller_position),
+        candidate_index,
+        buyer: candidate.buyer.0,
+        seller: candidate.seller.0,
+        cost: COST_PER_WEIGHT * (weight >> shift << shift),
+        is_selected: true,
+        was_selected: candidate.is_selected,
+        is_fixed: false,
+    }
+}
+
+/// The items that the flow does not tell apart: those of one buyer, seller and cost.
+pub(super) struct ArcGroups {
+    /// By item.
+    pub indexes: Vec<u32>,
+    pub group_count: usize,
+}
+
+impl ArcGroups {
+    pub fn new(items: &[Item]) -> Self {
+        let mut groups = HashMap::with_capacity(items.len() / 4);
+        let indexes = Vec::from_iter(items.iter().map(|item| {
+            let key = [item.buyer, item.seller, item.cost].map(u64::from);
+            let next_index = groups.len() as u32;
+            *groups.entry((key[0] << 32) | (key[1] << 16) | key[2]).or_insert(next_index)
+        }));
+        Self { indexes, group_count: groups.len() }
+    }
+}
+
+/// The indexes of the items that debit or credit each position, largest first. `AMPLE_POSITION` has none.
+pub(super) struct ItemLists {
+    pub purchases: Grouped<u32>,
+    pub deliveries: Grouped<u32>,
+    pub receipts: Grouped<u32>,
+}
+
+impl ItemLists {
+    pub fn new(table: &ItemTable) -> Self {
+        let items = table.items.iter().zip(0u32..);
+        let group_by_position = |get_position: fn(&Item) -> u32| {
+            let positions = items.clone().map(|(item, index)| (get_position(item) as usize, index));
+            let positions = Vec::from_iter(positions.filter(|it| it.0 != AMPLE_POSITION as usize));
+            Grouped::new(table.securities_slacks.len(), positions.iter().copied())
+        };
+        let buyers = items.clone().map(|(item, index)| (usize::from(item.buyer), index));
+        Self {
+            purchases: Grouped::new(table.cash_slacks.len(), buyers),
+            deliveries: group_by_position(|item| item.seller_position),
+            receipts: group_by_position(|item| item.buyer_position),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Improves a covered selection of trades when many members are short of cash at once.
+//!
+//! If trades could settle in part, and securities were unlimited, the best selection would be a
+//! minimum-cost flow: dropping a purchase moves slack from the seller to the buyer, and costs its
+//! weighted value. This module solves that flow on pairs of members, and rounds it to whole trades:
+//!
+//! 1. `items` selects every candidate, sorts them by amount, and groups them into arcs.
+//! 2. `securities` drops deliveries until no securities position is short.
+//! 3. `flow` solves the flow with `simplex`, and rounds it. It repeats that with ever smaller trades,
+//!    which make up for the rounding of the larger ones.
+//! 4. Between those rounds, `exchange` toggles sets of trades that depend on each other's securities,
+//!    if that is a gain at the flow's prices of cash.
+//! 5. `cash` removes the shortfalls that remain, and whatever then fits is selected. If there is
+//!    almost no cash, `balancing` first makes the members' nets exact.
+//!
+//! The problem is NP-hard, so this is a heuristic. Its result is used only if a separate check on the
+//! caller's own figures finds it covered and more valuable. `journal/gridlock.md` has the measurements.
+
+mod balancing;
+mod budget;
+mod cash;
+mod exchange;
+mod flow;
+mod items;
+mod securities;
+mod simplex;
+mod solver;
+
+use kairn_protocol::MemberId;
+use solver::Solver;
+
+use crate::Parallelism;
+
+const BASE_OPERATION_LIMIT: u64 = 1 << 22;
+const OPERATION_LIMIT_PER_CANDIDATE: u64 = 256;
+
+/// A trade that may be selected or not. Its amount or its quantity may be 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    pub amount: u64,
+    pub quantity: u64,
+    /// The buyer's position in the instrument, as an index into [`Problem::securities_slacks`].
+    pub buyer_position: u32,
+    pub seller_position: u32,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+    /// The factor of its value.
+    pub weight: u8,
+    pub is_selected: bool,
+}
+
+/// A covered selection. A *slack* is a position's cover plus the net of all selected trades, including
+/// those that are no candidates. A negative slack counts as 0, so it may remain but never falls.
+#[derive(Clone, Copy, Debug)]
+pub struct Problem<'a> {
+    /// Their order breaks ties. There must be fewer than 2^31.
+    pub candidates: &'a [Candidate],
+    /// By member. There must be at most `MAX_MEMBERS`.
+    pub cash_slacks: &'a [i128],
+    pub securities_slacks: &'a [i128],
+    /// The value of a candidate whose amount is 0. That of any other is its amount.
+    pub free_delivery_value: u64,
+    /// An operation is one read of a trade, an arc or a member. The search stops at this many, after
+    /// the pass over the input that it is making. See [`compute_operation_limit`].
+    pub operation_limit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Resolution {
+    /// The indexes of the candidates whose `is_selected` changes, in ascending order. It is empty
+    /// unless the sum of the selected candidates' weighted values rises.
+    pub toggled: Vec<u32>,
+    pub operation_count: u64,
+}
+
+/// Returns a [`Problem::operation_limit`] of several times what such a problem usually needs.
+pub fn compute_operation_limit(candidate_count: usize) -> u64 {
+    BASE_OPERATION_LIMIT + OPERATION_LIMIT_PER_CANDIDATE * candidate_count as u64
+}
+
+/// Returns the changes that give a covered selection of more weighted value, if it finds one. The
+/// result depends only on `problem`. It may leave out a trade that fits, or an older one for a newer.
+///
+/// If the amounts and quantities sum to more than 2^61, the largest candidates keep their state.
+///
+/// # Panics
+///
+/// If a candidate names a member or a position that has no slack in `problem`.
+pub fn resolve_gridlock(problem: &Problem, parallelism: Parallelism) -> Resolution {
+    let mut solver = Solver::new(problem, parallelism.limit_to(problem.candidates.len()));
+    solver.drop_impossible_items();
+    solver.repair_securities((0..solver.securities_slacks.len() as u32).collect());
+    solver.run_flow_rounds();
+    solver.balance_members();
+    solver.repair_cash();
+    solver.select_fitting_items();
+
+    let mut toggled = solver.list_toggled_candidates(problem.candidates.len());
+    if !is_improvement(problem, &toggled) {
+        toggled.clear();
+    }
+    Resolution { toggled, operation_count: solver.budget.get_operation_count() }
+}
+
+/// Returns whether toggling the candidates `toggled` keeps every debit covered, and gains value. Their
+/// amounts, and their quantities, must sum to less than 2^63.
+fn is_improvement(problem: &Problem, toggled: &[u32]) -> bool {
+    let mut cash_changes = vec![0i64; problem.cash_slacks.len()];
+    let mut securities_changes = vec![0i64; problem.securities_slacks.len()];
+    let mut gain = 0i128;
+    for candidate in toggled.iter().map(|index| &problem.candidates[*index as usize]) {
+        let sign = if candidate.is_selected { -1 } else { 1 };
+        let (amount, quantity) = (sign * candidate.amount as i64, sign * candidate.quantity as i64);
+        cash_changes[candidate.buyer.to_index()] -= amount;
+        cash_changes[candidate.seller.to_index()] += amount;
+        securities_changes[candidate.seller_position as usize] -= quantity;
+        securities_changes[candidate.buyer_position as usize] += quantity;
+        let value = if amount == 0 { problem.free_delivery_value } else { candidate.amount };
+        gain += i128::from(sign * i64::from(candidate.weight)) * i128::from(value);
+    }
+    let is_covered = |changes: &[i64], slacks: &[i128]| {
+        changes.iter().zip(slacks).all(|(change, slack)| *change >= 0 || *slack >= (-change).into())
+    };
+    gain > 0
+        && is_covered(&cash_changes, problem.cash_slacks)
+        && is_covered(&securities_changes, problem.securities_slacks)
+}
