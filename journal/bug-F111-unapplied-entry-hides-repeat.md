@@ -17,3 +17,5 @@ For any other entry with equal terms, it asks the ledger first, and records the 
 **Cost.** One more write for each command before rules 4. An entry of 0.5.0, or from before a restore, that the ledger has forgotten explains nothing, so an equal deposit needs `--new`.
 
 **Tests.** `an_unapplied_journal_entry_does_not_hide_a_repeat` and `a_journal_entry_explains_its_credit_after_the_ledger_has_forgotten_the_outcome`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The test is `a_possible_repeat_that_the_journal_does_not_confirm_is_refused`.

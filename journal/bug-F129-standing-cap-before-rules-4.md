@@ -1,6 +1,6 @@
 # F129: before rules 4, a standing cap settles a trade without an own record
 
-Status: open
+Status: retired
 
 The model that fixed [F26](bug-F26-own-record-not-enforced.md) noted it, and a test reproduced it.
 
@@ -16,3 +16,5 @@ The simulation's checker accepts such a revocation.
 **Cost.** A payment above `batch_cash_limit` that such a cap covered now rolls.
 
 **Test.** `standing_cap_settles_no_trade_without_an_own_record_before_rules_4`. `trades_without_an_own_record_or_a_net_debit_do_not_settle_before_rules_4` is expected to fail.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs before rules 5, so the trigger cannot occur. The case that was expected to fail passes, as `trades_without_an_own_record_or_a_net_debit_do_not_settle`.

@@ -11,3 +11,5 @@ A model reading the statements found it.
 **Fix.** A `missing_trades` row follows the final trades.
 
 **Test.** `csv_has_a_row_for_the_trades_that_release_0_4_0_did_not_store` (kairn-member). It rewrites one statement file in the earlier format.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The test is `directories_of_format_1_open_whole_after_release_0_6_0`, on files that the old release wrote.

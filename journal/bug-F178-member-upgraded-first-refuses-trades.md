@@ -18,3 +18,5 @@ false, and nothing else reported the state. The same held if the history of the 
 **Cost.** A node whose window has lost history stays unready until `skips_padded_id_check` is set.
 
 **Test.** `node_takes_trades_beside_replicas_that_lack_the_later_queries` (kairn-member), with a proxy that refuses them.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

@@ -18,3 +18,5 @@ The scan leaves a replica that sends only heartbeats while the books are ahead o
 **Cost.** Before rules 4, a restarted node takes trades only after that read. Each stalled replica that it tries adds 2.5 s, and a submission that has waited 2 s gets 503.
 
 **Test.** `node_takes_no_trade_at_each_start_until_it_has_read_the_padded_ids` (kairn-member). No test covers the replica that sends only heartbeats.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

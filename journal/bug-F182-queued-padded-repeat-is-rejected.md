@@ -16,3 +16,5 @@ When the batch closed, the queued row was accepted and paid (I12, M1). A back of
 **Cost.** One pass over the outbox for each part of a request that has such a spelling.
 
 **Test.** `repeat_of_a_queued_padded_id_is_not_rejected` (kairn-member).
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

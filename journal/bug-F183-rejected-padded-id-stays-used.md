@@ -14,3 +14,5 @@ with "already submitted ... Repeat it with those spaces". No trade exists, but a
 **Cost.** One query for each such row.
 
 **Test.** `queued_padded_id_that_the_network_rejects_leaves_its_id_free` (kairn-member).
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

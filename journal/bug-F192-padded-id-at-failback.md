@@ -17,3 +17,5 @@ The ledger refuses a padded id only in a group with the conflict flag (`admissio
 **Cost.** If 0.4.0 queued `"T1"` and `"T1 "` with the same terms as two trades, and both wait until rules 4, a restart between them drops the padded one.
 
 **Test.** `failback_drops_a_queued_padded_id_that_the_standby_submitted_without_padding` (kairn-member).
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The fix remains for rows from before rules 4. Its test is `padded_row_from_before_rules_4_is_dropped_once_its_trimmed_id_is_accepted`.

@@ -21,3 +21,5 @@ A first scan of 5,050,000 trades of one member added 0.4 s to a start, from 0.32
 **Limit.** The check is at the API, so it needs the padded trade to be accepted first. If the counterparty's `"T1"` is accepted while `"T1 "` is still queued, they are two trades, as they were under 0.4.0.
 
 **Test.** `counterparty_knows_a_padded_id_that_is_accepted_under_rules_4` (kairn-member): a running node, one that was down, and one that lost its file.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

@@ -21,3 +21,5 @@ and the operator can cancel. The cancellation restores version 1. `kairn status`
 
 **Test.** `test_replicas_can_go_back_only_after_a_pending_activation_is_cancelled`. The refusal, and the return after the cancellation, were also checked with the real 0.5.0.
 `test_replicas_that_went_back_settle_the_first_batch_of_a_cancelled_activation` is the control. If the ledger ignores the cancellation, it fails at the file's version, and without that check at the first batch.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No replica goes back to 0.5.0, so `owner` no longer follows the activation. `test_status_shows_a_pending_activation_until_it_is_cancelled` covers the rest.

@@ -13,3 +13,5 @@ A model testing the member node noted it, and a test reproduced it.
 **Cost.** One hold and one fence for each search that finds such a row.
 
 **Test.** `conflicting_row_behind_a_full_batch_holds_its_trade_under_rules_4`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs under rules 4. The test is `conflicting_row_behind_a_full_batch_holds_its_trade`.

@@ -12,3 +12,5 @@ A model testing the fix of [K36](bug-K36-respelled-id-settles-twice.md) noted it
 
 **Test.** `only_padded_ids_end_a_request` checks the split, and failed without it. `test_submit_sends_at_most_1000_padded_ids_in_a_request` fails if the command does not use the split.
 No test of the suite runs the whole case, because its result without the fix depends on the machine's speed.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

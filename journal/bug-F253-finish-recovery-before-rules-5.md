@@ -12,3 +12,5 @@ Neither `docs/cli.md` nor `docs/member-api.md` says that it needs rules 5. Other
 **Fix.** The node refuses the request before it signs anything, and names rules 5.
 
 **Test.** `test_finish_recovery_names_the_rules_that_it_needs`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs before rules 5, so the case under earlier rules cannot occur, and its test is gone.

@@ -17,3 +17,5 @@ The retry's token is then stale, and `is_released_since` drops its flag. It beco
 **Cost.** While a release waits, the node still takes an older submission for that trade, and the release then waits for that one too.
 
 **Test.** `tests/regressions/test_failed_release.py`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs under rules 4. The fix remains, and its test is `failed_release_leaves_no_barrier_for_the_retry_of_a_queued_row`.

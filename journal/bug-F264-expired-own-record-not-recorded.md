@@ -12,3 +12,5 @@ It breaks "releases it when that submission arrives" (`docs/member.md`). Before 
 **Fix.** Such a row goes to the ledger, like a match, and is rejected for its date.
 
 **Test.** `test_expired_own_record_is_not_acknowledged`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs before rules 5, so the case under earlier rules cannot occur, and its test is gone.

@@ -17,3 +17,5 @@ It showed in every run, and for most cancellations of a random run with full bat
 **Cost.** One look-up in memory for each date of an unknown id. A row that is accepted in the moment between the two searches was still reported as absent ([F312](bug-F312-cancel-during-acceptance.md)).
 
 **Test.** `test_failed_instruction_reports_that_the_trade_is_queued`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The test is `test_failed_cancellation_reports_that_the_trade_is_queued`.

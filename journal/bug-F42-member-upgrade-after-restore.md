@@ -1,6 +1,6 @@
 # A member node that is upgraded from 0.4.0 after a restore mistakes its history
 
-Status: open
+Status: retired
 
 **Found by** two models, testing the operator's tools and recovery.
 
@@ -31,3 +31,5 @@ A cursor up to the fork is accepted already. One beyond the end of the lost hist
 A member avoids the case by upgrading its node before it rebuilds it.
 
 **Tests.** `directory_without_an_epoch_sends_its_queued_trades_if_it_has_read_the_restored_history`. `accepts_a_cursor_that_release_0_4_issued_after_a_restore` is expected to fail. Both are in kairn-member.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No node upgrades from 0.4.0 directly, so the trigger cannot occur. Both tests, and the fix of (a), are gone.

@@ -14,3 +14,5 @@ An entry below the window is still unknown before rules 4, as the manual says.
 **Cost.** None.
 
 **Test.** `a_repeat_finishes_although_its_sequence_is_outside_the_window` in `crates/kairn/tests/command_line/operator/deposits.rs`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). `deposit` refuses to run before rules 4. The case of a lost journal entry is in `the_journal_decides_each_repeat_of_its_references`.

@@ -12,3 +12,5 @@ cluster, `supply`, `movements` and `operator backlog` often failed with "cannot 
 **Cost.** If no replica knows a query and one is silent, the refusal takes 1 s.
 
 **Tests.** `status_reports_no_outage_while_a_single_replica_waits_for_a_second` and `query_that_one_replica_does_not_know_goes_to_the_others`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). Replicas of 0.4.0 are no longer supported. Both fixes and their tests remain, because later releases add queries too.

@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** On such a network, a new row with a refused spelling is also `unknown` during an outage. A large file may need to be submitted in parts.
 
 **Test.** `repeat_that_cannot_be_looked_up_has_an_unknown_status` in `crates/kairn-member/tests/node/earlier_spelling.rs`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The search for earlier spellings is gone, with this fix and its test. A node refuses the dates concerned; see [K36](bug-K36-respelled-id-settles-twice.md).

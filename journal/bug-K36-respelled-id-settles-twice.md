@@ -21,3 +21,5 @@ trades of the affected dates get 503, and a second subscription until the activa
 
 **Tests.** `a_padded_trade_id_that_the_network_has_is_a_duplicate` (kairn). `repeat_without_its_padding_is_not_a_second_trade` and `padded_id_is_found_on_the_first_date_of_the_retention_window` (kairn-member).
 There, `only_dates_of_the_window_up_to_the_activation_wait_for_the_stream` and `node_that_skips_the_padded_id_check_does_not_wait_for_its_stream` cover the cost. The fix caused [F178](bug-F178-member-upgraded-first-refuses-trades.md).
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The scan is gone. A node refuses the dates on which such an id can exist, unless `skips_padded_id_check` is set. The test is `repeat_of_a_padded_id_without_its_padding_is_not_a_second_trade`.

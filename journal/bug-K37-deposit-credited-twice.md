@@ -19,3 +19,5 @@ and two different deposits with equal terms would then have equal bytes, and be 
 before the activation needs `--new` from then on, unless the journal has it. `--new` also skips that read.
 
 **Test.** `a_repeat_without_the_journal_is_refused_before_and_after_the_activation_of_rules_4` in `crates/kairn/tests/command_line/operator/deposits.rs`.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). `deposit` refuses to run before rules 4, which ends the limit above. The check remains, and its test is `a_possible_repeat_that_the_journal_does_not_confirm_is_refused`.

@@ -15,3 +15,5 @@ at a gateway, which then drops the stream's commands. So one check covers all th
 **Cost.** One more round trip when such a node opens a stream. The runbook still stops member nodes first, because those of 0.5.0 lack the check.
 
 **Test.** `command_from_before_a_restore_affects_no_other_trade_before_rules_4`. The script on real processes now releases the new trade, because an incomplete cancellation after a restore holds it.
+
+**Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs before rules 5, so the case under earlier rules cannot occur, and its test is gone.

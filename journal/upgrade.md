@@ -1,52 +1,69 @@
-# Rehearsing the upgrade from 0.4.0
+# Upgrades start from 0.6.0
 
-## The problem
+## Problem
 
-The tests of upgrades ran one build, with a switch that made it report older rules. That cannot show what the released
-binary does with a new peer's messages, snapshots and log entries. Rules 4 also move state from member nodes into the ledger: idempotency
-keys, the funding switch and the holds of `requires_own_record`. A mistake there pays twice, or settles a trade that should wait.
+Release 0.6.0 could run beside every earlier one, and its member node could write under rules 1 to 5. A design review counted about 1,700 source lines that
+existed only for that, and more than a dozen of the fixed bugs were in them. Rules 6 would have added a further branch to each. No fixture had rules 5, a backlog, a queued trade or a hold
+before acceptance, so nothing would have noticed a new format losing them.
 
-## Options
+## Decision
 
-| option | shows | misses |
+Stored data stays readable, and old programs are no longer served. A running network upgrades from 0.6.0 with rules 5 active. Every backup restores directly, so the
+replica keeps all rules, and the member's books still fold a stream of any rules.
+
+| part | before | now |
 |---|---|---|
-| One build with an older rules version | the activation | everything that only the old code does |
-| Fixtures of stored files | that old files open | a mixed cluster |
-| Both ledgers on the same entries | equal bytes under rules 3 | the nodes around the ledger |
-| **Both executables, under load** | the whole procedure | rare inputs |
+| member under rules 1 to 4 | fences, holds and revocations of its own, a check of the history epoch on each connection | It reports its rules, and waits (`activation.rs`). |
+| member directory of format 1 | converted at the start | refused; 0.6.0 converts it |
+| ids with spaces | a scan of the stream, and a look-up of each misspelled row: 518 lines | a refusal by date: 59 lines |
+| `deposit` before rules 4 | wrote a journal | refused; the journal is still read |
+| history chunks, log segments | format 1 until rules 4 | always format 2 |
+| peers, nodes and clients before 0.6.0 | fallbacks | none |
 
-All four are used. The last is `tools/rehearse_upgrade.py`. It needs the previous release's executable, so it is not among the tests.
+## The fixture
 
-For the third, 200 of the auditor's random histories under rules 3 were replayed once through the ledger of 0.4.0. They include every
-command of rules 4, which both must reject alike. All 228,014 entries gave equal outcomes, events and snapshots.
+`scripts/create-release-fixture` ran the real 0.6.0. The tests compare pending trades, events, statements, balances and agreements with its recorded answers, allowing only
+further fields, and then settle every trade.
 
-## What it found
+- **Dates.** The ledger's clock advances by at most `max_clock_step_ms` a batch. With the default of an hour and 300 ms batches, the fixture's date would leave the retention
+  window 36 s into a test. The fixture has a step of 2 s. Fixtures made 400 days earlier and later, with libfaketime, both passed.
+- **A trade that is accepted, but still in the outbox.** Pausing the replica and then the node did not give one: the replica never applied the group. The script copies the
+  node's directory before the answer instead.
 
-- **The audit of 0.4.0 reports a violation once any member has reported rules 4**, because members could not send that command.
-  The first procedure upgraded auditors last, before the activation. They now go first.
-- With the default interval of 60 batches, no snapshot is taken while the replicas differ. The script now takes one
-  every two batches, and waits for each replica to publish one after each restart.
+## Where the member waits
 
-## That the script can fail
+| option | result |
+|---|---|
+| Start the node, and suspend its outbox until the activation | Not built. It would queue trades meanwhile, but each task would need a state without a node epoch, which is what the deleted branches were. Its history epoch would also be stale after the runbook's second restore. |
+| Wait before the outbox is opened | Chosen. No other module knows of earlier rules. The cost: a submission gets 503 instead of `queued`. |
 
-It failed, as it should, with `requires_own_record` left off, and with one withdrawal repeated under another key.
+Only a node that would start as the active one reports. A waiting standby's report would let the operator activate rules that the old active node cannot read.
 
-It passed one run each with these changes: five replicas; every node erased at its upgrade; two member nodes taken back to 0.4.0 on empty
-directories and upgraded again; SIGKILL in place of SIGTERM, with every member node killed three times during the activation.
+## Recognising an older directory
 
-## The release checks of 0.5.0
+A refusal must change nothing, so the evidence has to be in files that 0.6.0 already writes.
 
-These ran on a release build of 3be5c85, with data on tmpfs. They ran concurrently on 32 cores at a load average of about 130, so their latencies are no benchmark. Every run passed.
+- **Replica.** 0.6.0 gives `owner` version 2 when rules 5 are activated. This release refuses version 1 unless the genesis has rules 5, and writes only version 2, so a restored
+  ledger with earlier rules can restart. An activation that is still pending passes too, which is harmless: the replica implements all rules.
+- **Member.** No file names the rules. `last-run` is absent on a standby, and the checkpoint tells only rules 4 from earlier ones. A stored statement of rules 5 proves that
+  0.6.0 has run on the directory. That alone would refuse a new node that stopped in the middle of rebuilding its books, so the file `converted` records a passed check.
 
-| check | seeds | result |
-|---|---|---|
-| `tools/rehearse_upgrade.py` from 0.4.0 | two runs | 7,084 and 6,533 trades settled |
-| `tools/rehearse_runbooks.py` | three runs | two include the new step below |
-| `tools/promise_check` | 90840, 90880 | no violation of 29 promises; 880,235 trades settled, 8 losses of data |
-| `tools/promise_check --recoveries --duration 240` | 90841, 90851, 90881 | no violation; 923,381 trades settled, 25 losses of data |
-| `kairn bench --batches 12 --faults all` | 90842, 90882 | 4.8 million trades settled in each; longest gaps in acknowledgements 5.1 and 6.8 s, at `restart-all` |
-| the same with `--gateways 4` | 90843, 90883 | the same, with gaps of 1.2 and 2.7 s |
+## Ids with spaces
 
-Neither script checked that every running member node stops after a restore. The promise check required it only of a node with a lost certificate, and the
-runbook rehearsal stopped the nodes first. From seed 90851 on, the promise check requires it of every node. The rehearsal has a new step, which restores a backup that has every
-trade and batch while the nodes run. That step fails on b33a73f, which precedes the change.
+| option | why not |
+|---|---|
+| Drop the check | `"T1 "` is rejected, the back office corrects it, and the trade settles twice (K36). |
+| Refuse to start until the window has passed | It stops funding too, and after a restore of a 0.4.0 backup there is no other node to run. |
+| Let the books note such ids | A checkpoint of 0.6.0 lacks them, and a counterparty's row can arrive late (F200). That is the scan again. |
+
+So the node runs, and refuses only submissions with a date through the day after the activation of rules 4. The cost falls on a restored network from before rules 4: its members
+must look for such ids once, and set `skips_padded_id_check`. With that setting, nothing protects a corrected id.
+
+## What stayed, against the first estimate
+
+- **The index's writer of format 1.** Index files are part of the certified snapshot. A date that began in format 1 continues in it, and a replica that replays the activation must
+  produce the same files as a peer with 0.6.0. Chunks and segments are local, so they needed no switch.
+- **The release of the policy's holds, the early idempotency keys, and the repeat of an early funding stop.** A restored backup of rules 3 has all three in its stream.
+- **The deposit journal's record of a confirmed entry.** The ledger forgets an outcome after 256 commands.
+
+The simulation no longer activates rules, because its members cannot run under earlier ones.

@@ -7,7 +7,6 @@ import shutil
 import signal
 import subprocess
 import tomllib
-from contextlib import contextmanager
 from datetime import UTC, datetime
 from http.client import HTTPConnection
 from pathlib import Path
@@ -218,25 +217,30 @@ def network(tmp_path):
 
 @pytest.fixture
 def rules_4_network(tmp_path):
-    with run_earlier_network(tmp_path, 4) as network:
-        yield network
-
-
-@contextmanager
-def run_earlier_network(tmp_path, rules_version):
-    """Each replica reads its injected faults from `faults.toml`."""
+    """The member nodes wait for rules 5. Each replica reads its injected faults from `faults.toml`."""
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={choose_first_port()}")
     for path in tmp_path.rglob("network.toml"):
-        text = path.read_text()
-        path.write_text(text.replace("rules_version = 5", f"rules_version = {rules_version}"))
+        path.write_text(re.sub(r"rules_version = \d+", "rules_version = 4", path.read_text()))
     for replica in network.replicas:
         with network.get_config_path(replica).open("a") as config:
             config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')
-    network.provision_ledger()
     try:
-        network.start_all_nodes()
+        network.start_nodes(*network.replicas)
+        network.wait_for_replicas(len(network.replicas))
+        admissions = tomllib.loads((tmp_path / "network/admissions.toml").read_text())
+        network.run_command("operator", "admit-issuer", admissions["depository_key"])
+        network.run_command("operator", "admit-auditor", admissions["auditor_key"])
+        for member in admissions["members"]:
+            lines = [f'{name} = "{value}"\n' for name, value in member.items()]
+            (tmp_path / "admission.toml").write_text("".join(lines))
+            network.run_command("operator", "admit-member", "admission.toml")
+        network.run_command("operator", "list-instruments", "--issuer=1", "XS0000000017")
+        network.run_command("operator", "schedule")
+        for node in (network.buyer_node, f"members/{network.seller}"):
+            network.start_nodes(node)
+            network.wait_for_log(node, "waits until the operator runs")
         yield network
     finally:
         network.kill_nodes()

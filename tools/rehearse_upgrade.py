@@ -31,7 +31,7 @@ BUYER, SELLER, THIRD_MEMBER = TRADING_MEMBERS = ("KAAADEFF", "KAABDEFF", "KAACDE
 OWN_RECORD_MEMBER, STOPPED_MEMBER = "KAADDEFF", "KAAEDEFF"
 # In the order of their upgrade.
 MEMBERS = (BUYER, OWN_RECORD_MEMBER, STOPPED_MEMBER, SELLER, THIRD_MEMBER)
-# Every member holds the first, and nobody holds the second until the new rules are active.
+# Every member holds the first, and nobody holds the second until the upgrade is complete.
 FUNDED_ISIN, UNFUNDED_ISIN = "US0378331005", "DE0007164600"
 OPENING_DEPOSIT = 10**12
 BACKLOG_TRADE_COUNT = 2000
@@ -45,7 +45,7 @@ class Rehearsal:
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
         self.old_executable: Path = arguments.old_executable.resolve()
         self.new_executable: Path = arguments.new_executable.resolve()
-        self.rules_version: int = arguments.rules
+        self.rules_version: int | None = arguments.rules
         self.early_member_count: int = arguments.early_members
         self.replicas = [f"replicas/{index + 1}" for index in range(arguments.replicas)]
         self.network = LocalNetwork(directory, self.old_executable)
@@ -65,7 +65,8 @@ class Rehearsal:
             self.load_futures = [executor.submit(self.run_load, bic) for bic in TRADING_MEMBERS]
             try:
                 self.upgrade_nodes()
-                self.activate_rules()
+                if self.rules_version is not None:
+                    self.activate_rules()
             finally:
                 self.load_stop_event.set()
         self.check_old_state()
@@ -188,23 +189,15 @@ class Rehearsal:
         nodes = members[: self.early_member_count] + self.replicas
         nodes += members[self.early_member_count :]
         for index, node in enumerate(nodes):
-            self.deposit_during_upgrade(index + 1, index > nodes.index(self.replicas[-1]))
-            if node == self.replicas[-1]:
+            self.deposit_asset(SELLER, FUNDED_ISIN, index + 1)
+            if node == self.replicas[-1] and self.rules_version is not None:
                 self.check_activation_refused("replica")
-            if node == members[-1]:
+            if node == members[-1] and self.rules_version is not None:
                 self.check_activation_refused(MEMBERS[-1])
             if node == self.replicas[0]:
                 self.install_release(node, self.new_executable)
                 self.install_release(node, self.old_executable)
             self.install_release(node, self.new_executable)
-
-    def deposit_during_upgrade(self, amount: int, are_replicas_upgraded: bool) -> None:
-        """Deposit with the release that docs/upgrades.md gives the issuers at this point."""
-        self.network.executable = self.old_executable
-        if are_replicas_upgraded or " 0.4." not in self.network.run_process("--version").stdout:
-            self.network.executable = self.new_executable
-        self.deposit_asset(SELLER, FUNDED_ISIN, amount)
-        self.network.executable = self.new_executable
 
     def install_release(self, node: str, executable: Path) -> None:
         self.print_step(f"restarting {node} with {executable}")
@@ -329,7 +322,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_executable", type=Path, help="kairn of the previous release")
     parser.add_argument("new_executable", type=Path, help="kairn of the new release")
-    parser.add_argument("--rules", type=int, default=5, help="the rules version to activate")
+    parser.add_argument(
+        "--rules", type=int, help="the rules version to activate, if the new release has one"
+    )
     parser.add_argument("--replicas", type=int, choices=(3, 5, 7), default=3)
     parser.add_argument(
         "--early-members",

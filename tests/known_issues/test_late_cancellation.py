@@ -9,7 +9,8 @@ def check_rollback(network, batch_offset):
     network.kill_nodes()
     for replica in network.replicas:
         network.set_option(replica, "snapshot_interval_batches", "100000")
-    network.start_all_nodes()
+    network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
+    network.wait_for_replicas(3)
     network.run_command("operator", "pause")
     network.wait_for_replicas(3)
     last_frozen = max(it["pipeline"]["last_frozen"] for it in network.list_statuses())
@@ -22,7 +23,7 @@ def check_rollback(network, batch_offset):
     replica, *peers = network.replicas
     for node in network.replicas:
         network.stop_node(node)
-    # The replica then acts as release 0.5.0 does.
+    # The replica then acts as the previous release does.
     network.get_config_path(replica).with_name("faults.toml").write_text("rules_version = 4")
     log_offset = len(network.read_log(replica))
     network.start_nodes(replica)

@@ -1,16 +1,32 @@
-"""A back office waits for a trade that has been pending for longer than the retention window.
+"""A back office waits for a trade that has been pending for longer than the retention window."""
 
-Rules 4 drop an expired date's ids at once. Rules 5 do so after six hours.
-"""
-
+import time
 from datetime import timedelta
 from threading import Timer
 
 from known_issue import check_promise, mark_known_issue
+from local_network import check_equal
 from msgspec.structs import replace
-from rolled_trade import roll_trade, start_with_later_clock
+from rolled_trade import DAY_MS, roll_trade, start_with_later_clock
 
 import kairn
+
+HOUR_MS = 3_600_000
+
+
+def close_six_hour_batch(network, day_count):
+    """The ledger drops an expired date's ids once the batch intervals since sum to six hours."""
+    network.run_command("operator", "parameters", f"--batch-interval-ms={6 * HOUR_MS}")
+    later_ms = time.time() * 1000 + day_count * DAY_MS + HOUR_MS
+
+    def check_next_close():
+        next_close_ms = max(it["pipeline"]["next_close_ms"] for it in network.list_statuses())
+        check_equal("whether the next close is hours away", next_close_ms > later_ms, True)
+
+    network.wait_for_check(check_next_close)
+    network.run_command("operator", "parameters", "--batch-interval-ms=500")
+    network.run_command("operator", "schedule")
+    network.wait_for_batches(2)
 
 
 def check_wait(network, monkeypatch, day_count):
@@ -28,6 +44,7 @@ def check_wait(network, monkeypatch, day_count):
         with network.connect_buyer() as buyer:
             buyer.submit_trade(other)
             buyer.wait_for_settlement(other.trade_id, other.trade_date)
+    close_six_hour_batch(network, day_count)
     deposit = Timer(1, network.run_command, ["deposit", network.seller, trade.isin, 1])
     with network.connect_buyer() as buyer:
         assert buyer.get_trade(trade.trade_id, trade.trade_date).status == "pending"
@@ -43,9 +60,9 @@ def check_wait(network, monkeypatch, day_count):
 
 
 @mark_known_issue("F308")
-def test_wait_returns_for_an_expired_trade(rules_4_network, monkeypatch):
-    check_wait(rules_4_network, monkeypatch, day_count=9)
+def test_wait_returns_for_an_expired_trade(network, monkeypatch):
+    check_wait(network, monkeypatch, day_count=9)
 
 
-def test_wait_returns_for_a_retained_trade(rules_4_network, monkeypatch):
-    check_wait(rules_4_network, monkeypatch, day_count=2)
+def test_wait_returns_for_a_retained_trade(network, monkeypatch):
+    check_wait(network, monkeypatch, day_count=2)

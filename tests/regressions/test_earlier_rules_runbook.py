@@ -1,7 +1,10 @@
 """The procedure "A ledger with earlier rules" of docs/backup.md."""
 
 import json
+import re
 import shutil
+from datetime import date
+from pathlib import Path
 
 import pytest
 from local_network import check_equal
@@ -9,37 +12,33 @@ from running_network import KAIRN, Network, choose_first_port
 
 import kairn
 
-DEFAULTER = "KAACDEFF"
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "crates/kairn/tests/fixtures"
 
 
-@pytest.fixture(params=[1, 3, 4])
+class FixtureNetwork(Network):
+    buyer, seller = "BUYRDEFF", "SELLFRPP"
+    replicas = ("replicas/1",)
+    buyer_node = f"members/{buyer}"
+
+
+@pytest.fixture(params=["format-1", "format-2"])
 def restored_network(tmp_path, request):
-    """Restored from a backup in which T1 and T2 are in a batch that only the buyer has authorised."""
-    network = Network(tmp_path, KAIRN)
-    options = ["--replicas=3", "--members=3", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={choose_first_port()}")
-    for path in tmp_path.rglob("network.toml"):
-        setting = f"rules_version = {request.param}"
-        path.write_text(path.read_text().replace("rules_version = 5", setting))
-    network.provision_ledger()
+    """Restored from a backup with rules 1 or 4. The buyer holds HELD, and TAIL is collecting."""
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"{request.param}.tar.gz", tmp_path)
+    network, port = FixtureNetwork(tmp_path, KAIRN), choose_first_port()
+    for path in tmp_path.rglob("*.toml"):
+        offset = {network.buyer: 1, network.seller: 2}.get(path.parent.name, 0)
+        address = f"127.0.0.1:{port + (offset if path.name == 'member.toml' else 0)}"
+        text = re.sub(r"127\.0\.0\.1:\d+", address, path.read_text())
+        path.write_text(text)
+    for bic in (network.buyer, network.seller):
+        shutil.rmtree(network.get_data_directory(f"members/{bic}"))
     try:
-        network.start_nodes(*network.replicas, network.buyer_node)
-        network.wait_for_replicas(3)
-        network.wait_for_member(network.buyer)
-        network.run_command("operator", "parameters", "--funding-timeout-ms=600000")
-        with network.connect_buyer() as buyer:
-            buyer.submit_trades([network.create_trade(it) for it in ("T1", "T2")])
-
-            def check_authorisation():
-                calls = [it for it in buyer.list_funding_calls() if it.positions]
-                check_equal("the answers", [it.authorised_cash is None for it in calls], [False])
-
-            network.wait_for_check(check_authorisation)
-        network.run_command("operator", "suspend", DEFAULTER)
-        network.run_command("backup", "backup")
         network.restore_replicas("backup")
-        shutil.rmtree(network.get_data_directory(network.buyer_node))
-        assert read_status(network)["rules_version"] == request.param
+        # The ledger's clock then stays near the backup's date.
+        options = ["--batch-interval-ms=300", "--max-clock-step-ms=600"]
+        network.run_command("operator", "parameters", *options)
+        network.run_command("operator", "schedule")
         yield network
     finally:
         network.kill_nodes()
@@ -70,22 +69,21 @@ def test_second_restore_gives_the_protections_of_rules_5(restored_network):
 
     for bic in members:
         network.run_command("operator", "reinstate", bic, "--force")
-    assert list_active_members(network) == [network.buyer, network.seller]
     network.run_command("operator", "allow-withdrawals")
     for bic in members:
         network.start_nodes(f"members/{bic}")
         network.wait_for_member(bic)
     with network.connect_buyer() as buyer:
-        trade_date = buyer.get_trade("T1").trade_date
-        buyer.hold_trade("T1", trade_date)
+        trade_date = date.fromisoformat((network.directory / "trade-date").read_text().strip())
+        assert buyer.get_trade("TAIL", trade_date).status == "pending"
         amount = buyer.get_balances().get_balance("EUR") + 1
         with pytest.raises(kairn.ApiError, match="after a loss of data"):
             buyer.withdraw("EUR", amount, idempotency_key="lost")
         for bic in members:
             network.run_command("funding", "resume", "--as", bic)
         network.run_command("operator", "resume")
-        buyer.wait_for_settlement("T2", trade_date)
-        assert buyer.get_trade("T1").status == "pending"
+        buyer.wait_for_settlement("TAIL", trade_date)
+        assert buyer.get_trade("HELD", trade_date).status == "pending"
         network.run_command("deposit", network.buyer, "EUR", 101)
         buyer.withdraw("EUR", amount, idempotency_key="lost")
     network.run_command("audit", "--as", "auditor")

@@ -1,13 +1,7 @@
 """An instruction names a trade that a quota keeps queued, and cannot apply to it."""
 
-import pytest
 
-
-@pytest.mark.parametrize(
-    ("fixture_name", "action"), [("network", "cancel"), ("rules_4_network", "hold")]
-)
-def test_failed_instruction_reports_that_the_trade_is_queued(request, fixture_name, action):
-    network = request.getfixturevalue(fixture_name)
+def test_failed_cancellation_reports_that_the_trade_is_queued(network):
     network.run_command("operator", "parameters", "--max-pending-trades", 4)
     with network.connect_buyer() as buyer:
         buyer.set_funding_enabled(False)
@@ -16,5 +10,5 @@ def test_failed_instruction_reports_that_the_trade_is_queued(request, fixture_na
     for trade_id in ("T1", "UNKNOWN"):
         (network.directory / "ids.csv").write_text(f"trade_id\n{trade_id}\n")
         for selection in ([trade_id], ["--file", "ids.csv"]):
-            output = network.read_output(action, *selection, "--as", network.buyer)
+            output = network.read_output("cancel", *selection, "--as", network.buyer)
             assert ("the trade is still queued" in output) == (trade_id == "T1"), output

@@ -5,7 +5,7 @@ from datetime import timedelta
 
 import pytest
 from local_network import check_equal
-from running_network import LIBFAKETIME, run_earlier_network
+from running_network import LIBFAKETIME
 
 BACKUP_AGE = timedelta(days=7)
 
@@ -32,24 +32,21 @@ def follow_procedure_for_earlier_rules(network):
 
 
 @pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
-@pytest.mark.parametrize("rules_version", [4, 5])
-def test_lost_trade_is_accepted_again(tmp_path, monkeypatch, rules_version):
-    with run_earlier_network(tmp_path, rules_version) as network:
-        # With the default of one hour, the clock needs 168 batches instead of 7.
-        network.run_command("operator", "parameters", "--max-clock-step-ms=86400000")
-        network.run_command("backup", "backup")
-        trade = network.create_trade("T1")
-        with network.connect_buyer() as buyer:
-            buyer.submit_trade(trade)
-            buyer.wait_for_settlement(trade.trade_id, trade.trade_date)
+@pytest.mark.parametrize("fixture_name", ["rules_4_network", "network"])
+def test_lost_trade_is_accepted_again(request, monkeypatch, fixture_name):
+    network = request.getfixturevalue(fixture_name)
+    # With the default of one hour, the clock needs 168 batches instead of 7.
+    network.run_command("operator", "parameters", "--max-clock-step-ms=86400000")
+    network.run_command("backup", "backup")
+    lost_trade = network.create_trade("T1")
 
-        monkeypatch.setenv("LD_PRELOAD", str(LIBFAKETIME))
-        monkeypatch.setenv("DONT_FAKE_MONOTONIC", "1")
-        monkeypatch.setenv("FAKETIME", f"+{BACKUP_AGE.days}d")
-        network.restore_replicas("backup")
-        if rules_version < 5:
-            follow_procedure_for_earlier_rules(network)
-        network.rebuild_trusting_members()
-        with network.connect_buyer() as buyer:
-            (result,) = buyer.submit_trades([trade])
-        assert result.status == "accepted", f"step 6 gives {result}"
+    monkeypatch.setenv("LD_PRELOAD", str(LIBFAKETIME))
+    monkeypatch.setenv("DONT_FAKE_MONOTONIC", "1")
+    monkeypatch.setenv("FAKETIME", f"+{BACKUP_AGE.days}d")
+    network.restore_replicas("backup")
+    if fixture_name == "rules_4_network":
+        follow_procedure_for_earlier_rules(network)
+    network.rebuild_trusting_members()
+    with network.connect_buyer() as buyer:
+        (result,) = buyer.submit_trades([lost_trade])
+    assert result.status == "accepted", f"step 6 gives {result}"

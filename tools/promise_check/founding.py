@@ -125,8 +125,7 @@ def admit_parties(network: RoutedNetwork, allocate_address: Callable[[str], str]
         ("admit-issuer", generate_key(network, "depository")),
         ("admit-auditor", generate_key(network, "auditor")),
         ("list-instruments", "--issuer=1", *FUNDED_ISINS, UNFUNDED_ISIN),
-        # The backlog exceeds `max_retry_trades` during a run.
-        ("parameters", f"--batch-interval-ms={BATCH_INTERVAL_MS}", "--max-retry-trades=3000"),
+        ("parameters", f"--batch-interval-ms={BATCH_INTERVAL_MS}"),
         ("parameters", f"--funding-timeout-ms={BATCH_INTERVAL_MS * 6 // 5}"),
     ):
         network.run_command("operator", *arguments)

@@ -57,7 +57,6 @@ def open_account(recorder: Recorder, bic: str) -> None:
 
 
 def end_shortages(recorder: Recorder) -> None:
-    recorder.network.run_operator_command("parameters", "--max-retry-trades=1000000")
     for asset in (CURRENCY, *FUNDED_ISINS, UNFUNDED_ISIN):
         recorder.send_command(LOW_BALANCE_MEMBER, "deposit", asset, AMPLE_AMOUNT)
     for bic in NET_BUYERS:

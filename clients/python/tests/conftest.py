@@ -155,13 +155,13 @@ class FaultHandler(BaseHTTPRequestHandler):
     """Each request takes the next fault: "drop" loses the node's response, "truncate" ends it inside
     its headers, "delay" keeps the request in `delayed_requests`, and a (status, body) pair answers
     instead of the node. With none left, the request is forwarded. A request for an order token
-    takes no fault, and gets 404 unless `has_order_tokens`."""
+    takes no fault."""
 
     def do_POST(self):
         proxy = self.server
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.path.startswith("/v1/order-token"):
-            fault = None if proxy.has_order_tokens else (404, {"code": "not_found", "message": ""})
+            fault = None
         else:
             proxy.request_bodies.append(body)
             proxy.request_paths.append(self.path)
@@ -175,8 +175,6 @@ class FaultHandler(BaseHTTPRequestHandler):
         if isinstance(fault, tuple):
             status, content = fault[0], json.dumps(fault[1]).encode()
         else:
-            if not proxy.has_order_tokens:
-                request.headers.pop("Order-Token", None)
             response = proxy.upstream.send(request)
             status, content = response.status_code, response.content
         if fault == "truncate":
@@ -199,7 +197,7 @@ def proxy(cluster):
         httpx.Client(base_url=url, timeout=60, trust_env=False) as proxy.upstream,
     ):
         proxy.faults, proxy.request_bodies, proxy.delayed_requests = [], [], []
-        proxy.request_paths, proxy.has_order_tokens = [], True
+        proxy.request_paths = []
         proxy_url = f"http://127.0.0.1:{proxy.server_port}"
         proxy.connect = lambda **options: MemberClient(proxy_url, token, **options)
         token_path = cluster.directory / "proxy-token"

@@ -35,18 +35,6 @@ def test_rejected_trade_is_not_accepted_from_a_delayed_attempt(cluster, proxy, b
         assert client.submit_trade(trade).status == "accepted"
 
 
-def test_rejection_by_a_node_without_order_tokens_is_unknown_after_a_lost_attempt(
-    cluster, proxy, create_trade
-):
-    proxy.has_order_tokens = False
-    with proxy.connect() as client, suspend_seller(cluster):
-        with pytest.raises(kairn.RejectedError):
-            client.submit_trade(create_trade())
-        proxy.faults.append("delay")
-        with pytest.raises(kairn.OutcomeUnknownError):
-            client.submit_trade(create_trade())
-
-
 def test_delayed_funding_stop_undoes_no_resumption(proxy, buyer):
     proxy.faults.append("delay")
     with proxy.connect() as client, pytest.raises(kairn.OutcomeUnknownError):

@@ -63,10 +63,8 @@ def test_file_of_queued_trades_repeats_each_submission(cluster, proxy, create_tr
     # The back office corrected a row, and neither is valid.
     rows = [row | {"amount": "0"}, row | {"amount": "0", "quantity": "2"}]
     page = {"trades": rows, "total_count": 2, "no_conflict_hold_indexes": [1]}
-    proxy.faults += [(200, {"trades": [], "total_count": 0}), (200, page), (200, page)]
+    proxy.faults += [(200, page), (200, page)]
     with proxy.connect() as client:
-        with pytest.raises(ValueError, match="holds_conflicts needs a node of release"):
-            client.list_queued_trades(holds_conflicts=False)
         page["trades"] = [row | {"amount": "1"}, row | {"amount": "2"}]
         assert [it.amount for it in client.list_queued_trades(holds_conflicts=False)] == [2]
     page["trades"] = rows

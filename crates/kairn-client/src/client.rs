@@ -8,8 +8,8 @@ use std::{
 use kairn_api::{Connector, NetworkConfig, TlsConnector};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    HistoryEpochId, LogIndex, NetworkId, Outcome, Principal, ReplicaId, ReplicaInfo, SecretKey,
-    SignedCommand, StreamId,
+    LogIndex, NetworkId, Outcome, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand,
+    StreamId,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -196,12 +196,6 @@ impl Client {
                 Some(outcome) = submit_copy => Ok(outcome),
             }
         }
-    }
-
-    /// Makes each later `Submit` stream carry commands only if the network is still in `epoch`. It is for
-    /// rules before 4, under which a command cannot name its history epoch. Only the first call counts.
-    pub fn require_history_epoch(&self, epoch: HistoryEpochId) {
-        self.shared.servers.required_epoch.get_or_init(|| epoch);
     }
 
     /// Starts to connect for commands, which otherwise happens at the first one.

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_protocol::{
-    Command, NetworkView, Outcome, Principal, RULES_4, RULES_5, Receipt, Rejection, SignedCommand,
+    Capability, Command, NetworkView, Outcome, Principal, Receipt, Rejection, Rules, SignedCommand,
     limits,
 };
 use parking_lot::Mutex;
@@ -27,8 +27,7 @@ const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state of the ledger from which a caller derives its commands.
 pub(crate) struct Basis {
-    /// `None` if the answering replica does not implement rules 4.
-    network: Option<NetworkView>,
+    network: NetworkView,
     /// The signer's next sequence, until an ordered command takes it.
     free_sequence: Mutex<Option<u64>>,
 }
@@ -50,10 +49,7 @@ impl Client {
     /// Returns a handle whose commands are rejected after a restore, and whose first ordered command
     /// counts as sent now. Call it before reading what a command depends on, such as a member's id.
     pub async fn bind_to_current_state(&self) -> Result<Self, ClientError> {
-        let network = match self.get_network().await {
-            Err(ClientError::InvalidRequest(_)) => None,
-            result => Some(result?),
-        };
+        let network = self.get_network().await?;
         let free_sequence = match self.shared.principal.get() {
             Some(signer) if !is_ordered_signer(*signer) => None,
             _ => Some(self.get_identity().await?.next_sequence),
@@ -168,10 +164,13 @@ impl Client {
         submit: impl Fn(SignedCommand) -> Submission,
     ) -> Result<Outcome, ClientError> {
         let signer = self.get_principal().await?;
-        let network = self.basis.as_ref().and_then(|basis| basis.network.as_ref());
+        let network = self.basis.as_ref().map(|basis| &basis.network);
         let is_pause = matches!(command, Command::SetPaused { .. });
+        // The operator resumes a restored network under the rules of its backup.
+        let capability =
+            if is_pause { Capability::PermissionReset } else { Capability::EpochBoundCommands };
         let history_epoch = network
-            .filter(|network| network.rules_version >= if is_pause { RULES_5 } else { RULES_4 })
+            .filter(|network| Rules::new(network.rules_version).has(capability))
             .and_then(|network| Some(network.epochs.last()?.id));
         let payload = SignedCommand::encode_payload_in_epoch(command, None, history_epoch);
         let signed =

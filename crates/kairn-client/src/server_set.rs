@@ -1,10 +1,6 @@
 //! The replicas and gateways that a client knows, and the choice among them.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use kairn_api::{
     Channel, Connector, MemberKeyring, NetworkConfig, create_settlement_client,
@@ -33,8 +29,6 @@ pub(crate) struct ServerSet {
     /// It has keys only once there are gateways.
     pub keyring: Arc<MemberKeyring>,
     pub topology: TopologyState,
-    /// See [`crate::Client::require_history_epoch`].
-    pub required_epoch: OnceLock<HistoryEpochId>,
     pub client_key: PublicKey,
     replicas: Mutex<Vec<Arc<Server>>>,
     gateways: Mutex<Vec<Arc<Server>>>,
@@ -61,7 +55,6 @@ impl ServerSet {
             network_id,
             keyring: Arc::new(MemberKeyring::new(network_id, key.clone(), &[])),
             topology: TopologyState::new(&network.genesis.parameters),
-            required_epoch: OnceLock::new(),
             client_key: key.public_key(),
             replicas: Mutex::default(),
             gateways: Mutex::default(),

@@ -13,7 +13,7 @@ use tokio::{
     sync::Notify,
     time::{sleep, timeout},
 };
-use tonic::{Code, Status};
+use tonic::Status;
 
 use crate::{
     Client,
@@ -78,11 +78,7 @@ impl ServerSet {
         if !self.topology.uses_gateways.load(Relaxed) {
             return Ok(());
         }
-        match send_query(self, replica, &Query::Gateways, QUERY_TIMEOUT).await {
-            // A replica that does not know the query does not implement rules 4.
-            Err(status) if status.code() == Code::InvalidArgument => Ok(()),
-            result => result.map(drop),
-        }
+        send_query(self, replica, &Query::Gateways, QUERY_TIMEOUT).await.map(drop)
     }
 
     /// Returns whether the replica answered.

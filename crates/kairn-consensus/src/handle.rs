@@ -33,11 +33,6 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Lets the log pack the trades of large entries, in segments that release 0.4.0 cannot read.
-    pub fn enable_format_2(&self) {
-        self.node.log.enable_format_2();
-    }
-
     /// Adds the gRPC service that the other replicas call. It must be served during Rejoin too.
     pub fn add_service(&self, routes: Routes) -> Routes {
         let server = RaftServer::new(Service(Arc::downgrade(&self.node)));

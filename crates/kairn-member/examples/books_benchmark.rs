@@ -79,7 +79,7 @@ fn certify_statement(
         statements_root: compute_statement_digest(&encoded),
         backlog_digest: Digest::ZERO,
         next_signers: chain.signers.clone(),
-        context: (RULES_VERSION >= kairn_protocol::RULES_4).then(Default::default),
+        context: Some(Default::default()),
     };
     chain.digest = result.compute_digest();
     let attestations =

@@ -44,7 +44,7 @@ impl MemberNode {
         );
         let server = bind_api(api, state.clone(), &environment).await;
         let server = server.map_err(|error| MemberError::Api(format!("{error:#}")))?;
-        let shared = (state.order.clone(), Some(&*state.early_stop));
+        let shared = (state.order.clone(), Some(&*state.early_stop), &state.activation_problem);
         let start = Self::start_in_process(
             (config, options),
             key,

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use kairn_client::ClientError;
-use kairn_protocol::{Command, LogIndex, Outcome, RULES_4, Receipt, Rejection, RequestKey};
+use kairn_protocol::{Command, LogIndex, Outcome, Receipt, Rejection, RequestKey};
 use tokio::sync::{RwLockWriteGuard, oneshot};
 
 use crate::{
     MemberError,
     context::{Context, Progress},
     continuity::{retry_query, wait_for_identity},
-    early_rules,
+    legacy,
     outbox::{CommandRequest, OutboxState},
     request_order::{Change, RequestStart},
 };
@@ -26,8 +26,7 @@ impl Context {
         command: &Command,
         key: Option<RequestKey>,
     ) -> Result<CommandRequest, Rejection> {
-        let has_rules_4 = self.role.get_state().has_rules_4();
-        CommandRequest::in_epoch(command, key, has_rules_4.then_some(self.history_epoch))
+        CommandRequest::new(command, key, self.history_epoch)
     }
 
     /// Executes a command of the back office, or returns the result of the first one with `key`.
@@ -39,11 +38,6 @@ impl Context {
         changes: Option<(RequestStart, Vec<Change>)>,
     ) -> Result<Receipt, MemberError> {
         self.role.check_active()?;
-        if command.get_required_capability().is_some_and(|it| it.first_rules().version() >= RULES_4)
-            && !self.role.get_state().has_rules_4()
-        {
-            return Err(MemberError::RulesTooOld(RULES_4));
-        }
         let mut request = self.create_request(&command, key)?;
         request.precondition.request = changes.filter(|(_, changes)| !changes.is_empty());
         let Some(key) = key else {
@@ -51,17 +45,9 @@ impl Context {
             request.precondition.authorised_batch = None;
             return self.send_back_office_request(request).await;
         };
-        let result = loop {
-            let has_rules_4 = self.role.get_state().has_rules_4();
-            if let Some(result) = early_rules::find_result(self, key).await {
-                break result;
-            } else if has_rules_4 {
-                break self.send_back_office_request(request).await;
-            } else if let Some(result) =
-                early_rules::execute_request(self, &command, key, &request.precondition).await
-            {
-                break result;
-            }
+        let result = match legacy::find_result(self, key).await {
+            Some(result) => result,
+            None => self.send_back_office_request(request).await,
         };
         if matches!(
             result,
@@ -87,9 +73,9 @@ impl Context {
     /// not prove that the key is unused: [`Self::execute_back_office_command`] decides that.
     pub async fn find_result(&self, key: RequestKey) -> Result<Option<Receipt>, MemberError> {
         self.role.check_active()?;
-        let early_result = early_rules::find_result(self, key).await;
-        if early_result.is_some() || !self.role.get_state().has_rules_4() {
-            return early_result.inspect(|_| self.confirm_known_results()).transpose();
+        if let Some(result) = legacy::find_result(self, key).await {
+            self.confirm_known_results();
+            return result.map(Some);
         }
         let Some(first) = retry_query(|| self.client.get_request(key.key)).await? else {
             return Ok(None);
@@ -120,7 +106,7 @@ impl Context {
         receiver.await.map_err(|_| MemberError::Stopped)?
     }
 
-    pub async fn send_back_office_request(
+    async fn send_back_office_request(
         &self,
         mut request: CommandRequest,
     ) -> Result<Receipt, MemberError> {

@@ -21,8 +21,8 @@ pub struct MemberConfig {
     /// See [`NodeOptions::holds_conflicts`].
     #[serde(default = "get_default_holds_conflicts")]
     pub holds_conflicts: bool,
-    /// Whether the API takes trades without the check for ids that release 0.4.0 accepted with spaces.
-    /// It is for a network that has lost history of the retention window, which that check needs.
+    /// Whether the API takes trades of the dates on which release 0.4.0 may have accepted an id with
+    /// spaces. Set it only if the back office never submits such a trade again under another id.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skips_padded_id_check: bool,
     #[serde(default)]

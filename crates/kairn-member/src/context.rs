@@ -83,8 +83,6 @@ pub(crate) struct Context {
     pub funding_switch: Arc<FundingSwitch>,
     /// See [`Self::exclude_back_office`].
     pub back_office_lock: Arc<RwLock<()>>,
-    /// Serialises the requests with an idempotency key before rules 4.
-    pub fence_lock: tokio::sync::Mutex<()>,
     /// The number of answered back-office requests whose commands the books do not show yet.
     pub late_command_count: AtomicUsize,
 }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NetworkView, NodeEpoch,
-    RULES_4, RecordedCommand, is_in_history,
+    BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NodeEpoch,
+    RecordedCommand, is_in_history,
 };
 
 use crate::{
     MemberError, Rollback,
+    confirmed_commands::has_confirmed_command,
     context::{Context, Progress},
     disk::ValueFile,
-    early_rules::has_confirmed_command,
     signers::SignerHistory,
 };
 
@@ -39,33 +39,10 @@ pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, Clien
     retry_query(|| client.get_identity()).await
 }
 
-/// Returns `None` if the answering replica does not know the query, and so does not implement rules 4.
-pub(crate) async fn wait_for_network(client: &Client) -> Result<Option<NetworkView>, ClientError> {
-    match retry_query(|| client.get_network()).await {
-        Err(ClientError::InvalidRequest(_)) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 /// Returns the history epochs, oldest first. There is at least one.
 pub(crate) async fn wait_for_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
-    wait_for_network(client).await.map(list_epochs)
-}
-
-fn list_epochs(network: Option<NetworkView>) -> Vec<HistoryEpoch> {
-    let epochs = network.map(|network| network.epochs);
-    epochs.filter(|epochs| !epochs.is_empty()).unwrap_or_else(|| vec![HistoryEpoch::default()])
-}
-
-/// Like [`wait_for_epochs`]. Before rules 4, `client` then sends commands only in the last of them.
-pub(crate) async fn bind_to_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
-    let network = wait_for_network(client).await?;
-    let has_rules_4 = network.as_ref().is_some_and(|network| network.rules_version >= RULES_4);
-    let epochs = list_epochs(network);
-    if !has_rules_4 {
-        client.require_history_epoch(epochs[epochs.len() - 1].id);
-    }
-    Ok(epochs)
+    let epochs = retry_query(|| client.get_network()).await?.epochs;
+    Ok(if epochs.is_empty() { vec![HistoryEpoch::default()] } else { epochs })
 }
 
 /// Checks that the log through `held`, as the member read it in `epoch`, is part of the history.
@@ -90,13 +67,10 @@ pub(crate) async fn store_outbox_epoch(
     if stored.unwrap_or_default() == epoch.id {
         return Ok(());
     }
-    // Release 0.4.0 wrote no such file, in any epoch.
-    if stored.is_some() || !has_read_epoch(context, epoch).await? {
-        if has_unanswered_trades {
-            return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
-        }
-        check_results_survived(context, epochs, stored.unwrap_or_default()).await?;
+    if has_unanswered_trades {
+        return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
     }
+    check_results_survived(context, epochs, stored.unwrap_or_default()).await?;
     context.disk.run(move |disk| disk.write(&get_file(), &epoch.id)).await
 }
 
@@ -119,18 +93,6 @@ async fn check_results_survived(
         true => Err(Rollback::UnverifiableResults(previous_epoch).into()),
         false => Ok(()),
     }
-}
-
-/// Returns whether the member holds the certificate of a batch that settled in `epoch`, the current one.
-async fn has_read_epoch(context: &Context, epoch: HistoryEpoch) -> Result<bool, MemberError> {
-    let held = context.progress.borrow().held;
-    if held.batch_id <= epoch.last_settled {
-        return Ok(false);
-    }
-    let batch = retry_query(|| context.client.get_batch(held.batch_id)).await?;
-    let Some(certificate) = batch.and_then(|batch| batch.certificate) else { return Ok(false) };
-    let digest = context.books.read().await.checkpoint().signers.verify(&certificate);
-    Ok(digest.is_ok_and(|digest| digest == held.digest))
 }
 
 /// Compares the linearizable `identity` with what the member held before it asked.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use kairn_client::ClientError;
-use kairn_protocol::{BatchId, HistoryEpochId, LogIndex, NodeEpoch, Principal, Rejection};
+use kairn_protocol::{
+    BatchId, HistoryEpochId, LogIndex, NodeEpoch, Principal, Rejection, TradeDate,
+};
 use kairn_storage::StorageError;
 
 use crate::BooksError;
@@ -55,8 +57,17 @@ pub enum MemberError {
          nothing: repeat unanswered requests and queued trades at the active node"
     )]
     Superseded { active_epoch: NodeEpoch },
-    #[error("the request needs rules {0}, which the operator has not activated")]
-    RulesTooOld(u32),
+    #[error(
+        "data_directory was last used before rules 5, and is unchanged. Run release 0.6.0 on it until \
+         a batch of rules 5 has settled, and then start this release; see docs/upgrades.md"
+    )]
+    OutdatedDataDirectory,
+    #[error(
+        "no trade was taken: release 0.4.0 may have accepted trade ids with spaces for the trade dates \
+         through {0}, and this node cannot tell their repeats from new trades. If the back office \
+         never changes an id, set skips_padded_id_check = true in member.toml; see docs/upgrades.md"
+    )]
+    PaddedIdsPossible(TradeDate),
     #[error("the key belongs to {0}, not to a member")]
     NotMember(Principal),
     #[error("data_directory holds the data of another member or network")]

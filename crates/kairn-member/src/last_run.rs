@@ -67,7 +67,7 @@ pub(crate) async fn has_run_ended(
 }
 
 /// Returns whether the directory was last active at another path, on another machine or in another boot. That
-/// counts as true if release 0.5.0, which recorded no location, was the last to use it.
+/// counts as true if it has no record of a run.
 pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, MemberError> {
     let compare = |disk: &Disk| {
         let run = disk.read::<LastRun>(&get_run_file())?;

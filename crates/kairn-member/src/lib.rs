@@ -15,25 +15,26 @@
 #[cfg(test)]
 extern crate self as kairn_member;
 
+mod activation;
 pub mod api;
 mod api_server;
 mod archive;
 mod books;
 mod commands;
 mod config;
+mod confirmed_commands;
 mod confirmed_page;
 mod context;
 mod continuity;
 mod disk;
-mod early_rules;
 mod error;
 mod event_consumer;
 mod finality_reports;
 mod funding;
 mod last_run;
+mod legacy;
 mod liveness;
 mod metrics;
-mod migration;
 mod node;
 #[cfg(test)]
 #[allow(dead_code)]

@@ -61,7 +61,7 @@ pub(crate) async fn answer_probes(context: &Context) -> Result<(), MemberError> 
     while probes.wait_for(|sequences| !sequences.is_empty()).await.is_ok() {
         for sequence in context.role.probe_sequences.send_replace(Vec::new()) {
             let role = context.role.get_state();
-            if role.has_rules_4() && NodeEpoch::from_sequence(sequence) == role.epoch {
+            if NodeEpoch::from_sequence(sequence) == role.epoch {
                 context.send_policy_command(EMPTY_COMMAND, Some(get_reply_key(sequence))).await?;
             }
         }

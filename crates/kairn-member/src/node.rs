@@ -7,7 +7,7 @@ use kairn_client::Client;
 use kairn_platform::Environment;
 use kairn_protocol::{
     BatchId, Command, Genesis, HistoryEpoch, MemberId, NetworkId, NodeEpoch, Principal, Receipt,
-    RequestKey, SecretKey,
+    RequestKey, Rules, SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -18,24 +18,24 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Books, FundingPolicy, FundingRule, MemberError, NewTrade, Observer, OutboxStatus, Submission,
+    activation::{ActivationProblem, report_rules, wait_for_required_rules},
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
-        bind_to_epochs, check_epoch, check_identity, monitor_continuity, retry_query,
-        store_outbox_epoch, wait_for_epochs, wait_for_identity,
+        check_epoch, check_identity, monitor_continuity, retry_query, store_outbox_epoch,
+        wait_for_epochs, wait_for_identity,
     },
     disk::{Disk, ValueFile},
-    early_rules::release_matched_holds,
     event_consumer::consume_events,
     funding::{EarlyStop, Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
     last_run::{check_last_run, end_run},
+    legacy::{check_directory_age, release_matched_holds},
     liveness::answer_probes,
     metrics::Metrics,
-    migration::migrate_directory,
     outbox::{Outbox, RecoveredOutbox, Signer, handle_known_trades, send_commands},
     remote_checkpoint::restore_checkpoint,
     request_order::{RequestOrder, RequestStart},
-    role::{NodeRole, PromotionRequest, RoleManager, report_rules},
+    role::{NodeRole, PromotionRequest, RoleManager},
 };
 
 #[derive(Clone)]
@@ -93,7 +93,7 @@ impl MemberNode {
     }
 
     /// Recovers `config.data_directory` and takes a [`NodeRole`]. It waits for as long as the cluster is
-    /// unavailable.
+    /// unavailable, or has earlier rules than the node needs.
     pub async fn start_with_options(
         config: NodeConfig,
         options: NodeOptions,
@@ -110,12 +110,12 @@ impl MemberNode {
             environment,
             connector,
             observer,
-            (order, None),
+            (order, None, &ActivationProblem::default()),
         )
         .await
     }
 
-    /// Like [`Self::start_with_options`]. `order` and `early_stop` belong to the API, and outlive the node,
+    /// Like [`Self::start_with_options`]. `order`, `early_stop` and `problem` belong to the API, and outlive the node,
     /// which a key rotation replaces.
     pub(crate) async fn start_in_process(
         (config, options): (NodeConfig, NodeOptions),
@@ -123,20 +123,24 @@ impl MemberNode {
         environment: Environment,
         connector: Arc<dyn Connector>,
         observer: Option<Arc<dyn Observer>>,
-        (order, early_stop): (Arc<RequestOrder>, Option<&EarlyStop>),
+        (order, early_stop, problem): (Arc<RequestOrder>, Option<&EarlyStop>, &ActivationProblem),
     ) -> Result<Self, MemberError> {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
+        let genesis = config.network.genesis.clone();
+        disk.run(move |disk| check_directory_age(disk, &genesis)).await?;
         let client = Client::new(&config.network, key, environment, connector);
         let mut identity = wait_for_identity(&client).await?;
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));
         };
-        client.enable_gateways().await;
-        client.open_submit_streams();
         let network_id = client.network_id();
         disk.run(move |disk| claim_directory(disk, network_id, member)).await?;
-        let mut recovered = disk.run(RecoveredOutbox::read).await?;
-        migrate_directory(&disk, &client, &mut recovered).await?;
+        if wait_for_required_rules(&client, &disk, (member, options.is_standby), problem).await? {
+            identity = wait_for_identity(&client).await?;
+        }
+        client.enable_gateways().await;
+        client.open_submit_streams();
+        let recovered = disk.run(RecoveredOutbox::read).await?;
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
         // The answers to the groups of an older outbox may be in the stream before the checkpoint.
@@ -158,7 +162,7 @@ impl MemberNode {
             return Err(MemberError::ForeignDataDirectory);
         }
         let checkpoint_epoch = checkpoint.history_epoch();
-        let epochs = bind_to_epochs(&client).await?;
+        let epochs = wait_for_epochs(&client).await?;
         let history_epoch = epochs[epochs.len() - 1].id;
         let has_unanswered_trades = recovered.has_unanswered_trades();
         let progress = Progress::new(&books, held, identity.log_index);
@@ -188,7 +192,6 @@ impl MemberNode {
             funding_changed: Notify::new(),
             funding_switch,
             back_office_lock: Arc::default(),
-            fence_lock: Default::default(),
             late_command_count: Default::default(),
         });
         check_identity(&identity, &progress, context.outbox.read(|it| it.applied_sequence()))?;
@@ -215,7 +218,7 @@ impl MemberNode {
         tasks.spawn(funder.run());
         let (promotions, promotion_receiver) = mpsc::channel(1);
         tasks.spawn(role_manager.run(promotion_receiver));
-        let genesis_rules = config.network.genesis.rules_version;
+        let genesis_rules = Rules::new(config.network.genesis.rules_version);
         tasks.spawn(send_policy_commands(context.clone(), genesis_rules, early_stop_keys));
         tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
         let stop_request = CancellationToken::new();
@@ -293,7 +296,7 @@ impl MemberNode {
         self.0.context.role.get_state().role
     }
 
-    /// Returns the member's active node epoch, which is 0 before rules 4.
+    /// Returns the member's active node epoch, which is 0 until a node has been active.
     pub fn node_epoch(&self) -> NodeEpoch {
         self.0.context.role.get_state().epoch
     }
@@ -483,7 +486,7 @@ async fn maintain_books(
 
 async fn send_policy_commands(
     context: Arc<Context>,
-    genesis_rules: u32,
+    genesis_rules: Rules,
     early_stop_keys: Vec<RequestKey>,
 ) -> Result<(), MemberError> {
     let settings = async {
@@ -492,7 +495,7 @@ async fn send_policy_commands(
     };
     // The caller of a promotion may stop waiting before its request has done this.
     let discarded_stops = async {
-        context.wait_until(|| context.is_acting() && context.role.get_state().has_rules_4()).await;
+        context.wait_until_acting().await;
         invalidate_discarded_stops(&context).await
     };
     tokio::try_join!(

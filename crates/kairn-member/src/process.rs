@@ -5,18 +5,18 @@ use std::sync::Arc;
 use kairn_api::{Connector, NetworkConfig, RotationFiles, TlsConnector, Validate, load_key};
 use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
-use kairn_protocol::{Command, PublicKey, RULES_4, Rejection, SecretKey, TradeDate};
+use kairn_protocol::{Command, PublicKey, Rejection, SecretKey};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions,
     api::{self, ApiState, RotationReply},
     continuity::wait_for_identity,
     funding::EarlyStop,
+    legacy::find_last_padded_date,
     request_order::RequestStart,
 };
 
@@ -62,7 +62,6 @@ pub async fn run_member(
         environment: environment.clone(),
         state: &state,
         key_files,
-        padded_id_scan: None,
     };
     let result = tokio::select! {
         biased;
@@ -88,7 +87,6 @@ struct Process<'a> {
     environment: Environment,
     state: &'a ApiState,
     key_files: RotationFiles,
-    padded_id_scan: Option<AbortOnDropHandle<()>>,
 }
 
 impl Process<'_> {
@@ -206,24 +204,23 @@ impl Process<'_> {
             self.environment.clone(),
             connector,
             None,
-            (self.state.order.clone(), Some(&self.state.early_stop)),
+            (
+                self.state.order.clone(),
+                Some(&self.state.early_stop),
+                &self.state.activation_problem,
+            ),
         )
         .await?;
         tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");
-        let (genesis, padded_ids) = (&self.network.genesis, &self.state.padded_ids);
-        let needs_scan = genesis.rules_version < RULES_4
-            && self.config.api.is_some()
-            && !self.config.skips_padded_id_check;
-        if needs_scan {
-            let genesis_date = TradeDate::from_time_ms(genesis.time_ms);
-            self.padded_id_scan = Some(padded_ids.start_scan(node.context().clone(), genesis_date));
+        if self.config.api.is_some() && !self.config.skips_padded_id_check {
+            *self.state.last_padded_date.lock() =
+                find_last_padded_date(node.context(), &self.network.genesis).await?;
         }
         *self.state.node.lock() = Some(node.clone());
         Ok(node)
     }
 
     async fn stop_node(&mut self) {
-        self.padded_id_scan = None;
         let node = self.state.node.lock().take();
         if let Some(node) = node {
             node.shut_down().await;

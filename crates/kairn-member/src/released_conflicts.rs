@@ -31,7 +31,7 @@ pub(crate) async fn check_repeated_rows(
     books_timeout: Duration,
 ) -> Result<(), MemberError> {
     let (role, order) = (context.role.get_state(), context.order.clone());
-    if !role.has_rules_4() || !order.has_unrecorded_releases(&start, role.epoch) {
+    if !order.has_unrecorded_releases(&start, role.epoch) {
         return Ok(());
     }
     role.check_active()?;

@@ -3,10 +3,10 @@
 //! The ledger accepts commands of one epoch per member. Each start of the active node, and each
 //! promotion, claims the next epoch, which invalidates whatever other processes have signed or will sign.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use kairn_protocol::{
-    Command, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, RULES_4, Rejection,
+    Command, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, Rejection,
     SignedCommand,
 };
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use crate::{
     MemberError, Rollback,
     context::Context,
-    continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
+    continuity::{check_continuity, retry_query, wait_for_identity},
     disk::{Disk, ValueFile},
     last_run::{begin_run, has_location_changed, has_run_ended},
     liveness::probe_active_node,
@@ -23,12 +23,6 @@ use crate::{
     released_conflicts::{apply_late_releases, check_inherited_rows},
     request_order::RequestStart,
 };
-
-/// The newest rules whose events the books can follow.
-const SUPPORTED_RULES: u32 = kairn_protocol::RULES_5;
-const _: () = assert!(SUPPORTED_RULES >= kairn_protocol::RULES_VERSION);
-/// How often a node asks whether the replicas accept its report of supported rules.
-const REPORT_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum NodeRole {
@@ -44,17 +38,13 @@ pub enum NodeRole {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RoleState {
     pub role: NodeRole,
-    /// The member's active epoch, which is 0 before rules 4.
+    /// The member's active epoch, which is 0 until a node has been active.
     pub epoch: NodeEpoch,
     /// No command of an earlier epoch is after this log index.
     pub claim_index: LogIndex,
 }
 
 impl RoleState {
-    pub fn has_rules_4(&self) -> bool {
-        self.epoch > NodeEpoch(0)
-    }
-
     pub fn check_active(&self) -> Result<(), MemberError> {
         match self.role {
             NodeRole::Active => Ok(()),
@@ -67,7 +57,7 @@ impl RoleState {
 #[derive(Default)]
 pub(crate) struct SharedRole {
     pub state: watch::Sender<RoleState>,
-    /// Notified at each sign that the rules or the active epoch have changed.
+    /// Notified at each sign that the history epoch or the node epoch has changed.
     pub check_requested: Notify,
     /// The sequences of the probes in the stream that have no reply yet; see [`crate::liveness`].
     pub probe_sequences: watch::Sender<Vec<u64>>,
@@ -125,6 +115,15 @@ fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeVi
     }
 }
 
+/// Returns the role in which a node would start now, if no original of its directory runs.
+pub(crate) async fn find_start_role(
+    disk: &Arc<Disk>,
+    is_standby: bool,
+    view: &NodeView,
+) -> Result<NodeRole, MemberError> {
+    Ok(decide_start_role(disk.run(|disk| disk.read(&get_role_file())).await?, is_standby, view))
+}
+
 /// The only writer of [`SharedRole::state`].
 pub(crate) struct RoleManager {
     context: Arc<Context>,
@@ -138,17 +137,17 @@ impl RoleManager {
         let mut manager = Self { context, stored };
         loop {
             let view = manager.get_view().await?;
-            match decide_start_role(stored, is_standby, &view.unwrap_or_default()) {
-                NodeRole::Active if is_standby && manager.is_original_running(view).await? => {
+            match decide_start_role(stored, is_standby, &view) {
+                NodeRole::Active if is_standby && manager.is_original_running().await? => {
                     // The directory is now a standby's, also once the original has stopped.
                     manager.stored = None;
                     manager.context.disk.run(|disk| disk.remove(&get_role_file())).await?;
-                    manager.deactivate(NodeRole::Standby, view.unwrap_or_default().epoch).await?;
+                    manager.deactivate(NodeRole::Standby, view.epoch).await?;
                 }
                 // The claim of a previous process on this directory may have been in flight.
                 NodeRole::Active if !manager.activate(view, false).await? => continue,
                 NodeRole::Active => {}
-                role => manager.deactivate(role, view.unwrap_or_default().epoch).await?,
+                role => manager.deactivate(role, view.epoch).await?,
             }
             return Ok(manager);
         }
@@ -156,10 +155,8 @@ impl RoleManager {
 
     /// Returns whether this directory is a copy of that of a node which still runs. Its files alone
     /// cannot tell that from a node that was moved or restored.
-    async fn is_original_running(&self, view: Option<NodeView>) -> Result<bool, MemberError> {
-        Ok(view.is_some()
-            && has_location_changed(&self.context).await?
-            && probe_active_node(&self.context).await?)
+    async fn is_original_running(&self) -> Result<bool, MemberError> {
+        Ok(has_location_changed(&self.context).await? && probe_active_node(&self.context).await?)
     }
 
     pub async fn run(
@@ -189,9 +186,7 @@ impl RoleManager {
     ) -> Result<Result<NodeEpoch, MemberError>, MemberError> {
         loop {
             check_continuity(&self.context).await?;
-            let Some(view) = self.get_view().await? else {
-                return Ok(Err(MemberError::RulesTooOld(RULES_4)));
-            };
+            let view = self.get_view().await?;
             let state = self.context.role.get_state();
             let is_active = state.role == NodeRole::Active;
             if view.epoch < state.epoch {
@@ -212,25 +207,21 @@ impl RoleManager {
                 .map(|it| self.context.order.get_token_position(&it.start, view.epoch));
             let is_claim_due = match position {
                 // A new epoch makes the token of another node's delayed promotion stale.
-                _ if is_active => !state.has_rules_4() || matches!(position, Some(Ok(Some(_)))),
+                _ if is_active => matches!(position, Some(Ok(Some(_)))),
                 // A delayed promotion must not undo that of another node.
                 Some(Err(error)) => return Ok(Err(error)),
                 Some(Ok(_)) => true,
                 None => false,
             };
-            if !is_claim_due || self.activate(Some(view), !is_active).await? {
+            if !is_claim_due || self.activate(view, !is_active).await? {
                 return Ok(Ok(self.context.role.get_state().epoch));
             }
         }
     }
 
-    /// Returns `None` before rules 4.
-    async fn get_view(&self) -> Result<Option<NodeView>, MemberError> {
+    async fn get_view(&self) -> Result<NodeView, MemberError> {
         let Context { client, member, .. } = &*self.context;
-        if wait_for_network(client).await?.is_none_or(|view| view.rules_version < RULES_4) {
-            return Ok(None);
-        }
-        Ok(Some(retry_query(|| client.get_node(*member)).await?))
+        Ok(retry_query(|| client.get_node(*member)).await?)
     }
 
     async fn store_role(&mut self, role: StoredRole) -> Result<(), MemberError> {
@@ -259,11 +250,7 @@ impl RoleManager {
     }
 
     /// Claims the epoch after that of `view`. Returns false if another process claimed it first.
-    async fn activate(
-        &mut self,
-        view: Option<NodeView>,
-        is_promotion: bool,
-    ) -> Result<bool, MemberError> {
+    async fn activate(&mut self, view: NodeView, is_promotion: bool) -> Result<bool, MemberError> {
         let context = self.context.clone();
         let (node, is_promoted) = match self.stored {
             Some(StoredRole::Active { node, is_promoted, .. }) if !is_promotion => {
@@ -271,9 +258,9 @@ impl RoleManager {
             }
             _ => (self.choose_node_id().await?, is_promotion),
         };
-        let previous_epoch = view.unwrap_or_default().epoch;
+        let previous_epoch = view.epoch;
         let max_predecessor_epoch = match self.stored {
-            _ if is_promotion || view.is_none() => previous_epoch,
+            _ if is_promotion => previous_epoch,
             Some(StoredRole::Active { max_predecessor_epoch, .. }) => {
                 max_predecessor_epoch.clamp(previous_epoch, previous_epoch.next())
             }
@@ -282,13 +269,11 @@ impl RoleManager {
         };
         self.store_role(StoredRole::Active { node, is_promoted, max_predecessor_epoch }).await?;
         let was_active = context.role.check_active().is_ok();
-        let mut state = RoleState { role: NodeRole::Active, ..RoleState::default() };
-        if view.is_some() {
-            state.epoch = previous_epoch.next();
-            context.outbox.update(OutboxState::suspend);
-            if !self.claim_epoch(node, is_promoted, state.epoch).await? {
-                return Ok(false);
-            }
+        let mut state =
+            RoleState { role: NodeRole::Active, epoch: previous_epoch.next(), claim_index: 0 };
+        context.outbox.update(OutboxState::suspend);
+        if !self.claim_epoch(node, is_promoted, state.epoch).await? {
+            return Ok(false);
         }
         // Another process may have confirmed requests until this claim, unless its epoch was ours.
         let is_renewal = !is_promotion
@@ -353,27 +338,6 @@ impl RoleManager {
             "the node epoch went from {previous:?} to {state:?}"
         );
         self.context.funding_changed.notify_one();
-    }
-}
-
-/// Reports the rules that this build implements, once the replicas accept that. The operator cannot
-/// activate newer rules than every member has reported, or reinstate a member that lacks them.
-pub(crate) async fn report_rules(context: &Context, genesis_rules: u32) -> Result<(), MemberError> {
-    let Context { client, member, .. } = context;
-    loop {
-        context.wait_until_acting().await;
-        if let Some(network) = wait_for_network(client).await?
-            && network.accepts_member_reports
-        {
-            let reported_rules = retry_query(|| client.get_node(*member)).await?.reported_rules;
-            let report = Command::ReportRules { version: SUPPORTED_RULES };
-            if reported_rules.max(genesis_rules) >= SUPPORTED_RULES
-                || context.send_policy_command(report, None).await?
-            {
-                return Ok(());
-            }
-        }
-        tokio::time::sleep(REPORT_POLL_INTERVAL).await;
     }
 }
 

@@ -75,9 +75,3 @@ pub const WIRE_VERSION: u32 = 1;
 
 /// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
 pub const RULES_VERSION: u32 = Rules::NEWEST.version();
-/// The first rules under which no endorsement replaces a signature.
-pub const RULES_5: u32 = 5;
-/// The first rules with request keys, node epochs, matching and a certified directory.
-pub const RULES_4: u32 = 4;
-/// The rules of the first release.
-pub const FIRST_RULES_VERSION: u32 = 1;

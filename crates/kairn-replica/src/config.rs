@@ -24,12 +24,6 @@ pub struct ReplicaConfig {
     /// them. Each counts as a lost disk.
     #[serde(default)]
     pub lost_replicas: Vec<u64>,
-    /// Has no effect. It is read so that the files of release 0.5.0 load.
-    #[serde(default, rename = "verify_all_signatures", skip_serializing)]
-    pub has_obsolete_verification_switch: bool,
-    /// Has no effect. It is read so that the files of release 0.4.0 load.
-    #[serde(default, rename = "allow_lost_majority", skip_serializing)]
-    pub(crate) has_obsolete_permission: bool,
     #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]
@@ -51,7 +45,6 @@ pub struct Tuning {
     /// followers, which relieves the leader's network. Below it, the further packets would cost more
     /// than they gain. See `journal/dissemination.md`.
     /// The gateways broadcast from the same total rate.
-    #[serde(alias = "spread_bytes_per_second")]
     pub broadcast_bytes_per_second: u64,
     /// While the network has gateways, the common period of groups, bundles and entries. A shorter one
     /// lowers the latency, and costs the leader more packets. See `journal/gateways.md`.
@@ -71,9 +64,6 @@ pub struct Tuning {
     pub local_history_batches: u64,
     /// The rate at which stored history, and again the snapshot, is read to find damage.
     pub scrub_bytes_per_second: u64,
-    /// Has no effect. It is read so that the files of release 0.4.0 load.
-    #[serde(rename = "prefault_bytes", skip_serializing)]
-    pub obsolete_prefault_bytes: u64,
     /// The heap memory that is touched at start, whatever the network's size. With 4 GiB, a cold start
     /// at 2,000,000 trades/s had an ack p99 of 93 to 112 ms instead of 171 to 578. It is 0 because the
     /// memory stays resident; set it if a new process must take such a rate at once. See `journal/memory.md`.
@@ -96,7 +86,6 @@ impl Default for Tuning {
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
             scrub_bytes_per_second: 4 << 20,
-            obsolete_prefault_bytes: 0,
             min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
@@ -127,8 +116,6 @@ impl ReplicaConfig {
             archive_directory: None,
             console: None,
             lost_replicas: Vec::new(),
-            has_obsolete_verification_switch: false,
-            has_obsolete_permission: false,
             tuning: Tuning::default(),
             consensus: ConsensusTuning::default(),
             fault_injection: None,
@@ -194,19 +181,6 @@ impl Validate for ReplicaConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn obsolete_keys_of_release_0_4_load_and_are_not_written() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("replica.toml");
-        let text = "id = 1\nnetwork_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\n\
-            listen_address = '127.0.0.1:7400'\nallow_lost_majority = false\n\
-            [tuning]\nprefault_bytes = 536870912\n";
-        std::fs::write(&path, text).unwrap();
-        kairn_api::save_toml(&path, &ReplicaConfig::load(&path).unwrap()).unwrap();
-        let written = std::fs::read_to_string(&path).unwrap();
-        assert!(!written.contains("\nprefault") && !written.contains("majority"), "{written}");
-    }
 
     #[test]
     fn min_prefault_bytes_out_of_range_is_refused() {

@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Capability, NetworkId};
+use kairn_protocol::{Capability, Genesis, NetworkId, Rules};
 use kairn_storage::{Format, StorageError, read_value, write_value};
 
 use crate::{
@@ -17,36 +17,56 @@ use crate::{
     peer::{PeerHealth, PeerRequest},
 };
 
-const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 1 };
-/// The same contents, once rules 5 are activated. Release 0.5.0 then refuses to start. Otherwise every
-/// replica could go back to it before the first batch of those rules, and all would stop there.
-const RULES_5_OWNER_FORMAT: Format = Format { version: 2, ..OWNER_FORMAT };
+const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 2 };
+/// The same contents. Release 0.6.0 replaces it when rules 5 are activated.
+const EARLY_OWNER_FORMAT: Format = Format { version: 1, ..OWNER_FORMAT };
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// A starting peer needs less than this to find this replica at one of its addresses.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Fails, without a change to the data directory, if it was last used before rules 5. Call it before
+/// anything writes to the directory. A restored one has no owner yet, and may have any rules.
+pub(crate) fn check_directory_age(
+    environment: &Environment,
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+) -> Result<(), ReplicaError> {
+    let early_owner = read_owner(environment, config, EARLY_OWNER_FORMAT);
+    if matches!(early_owner, Ok(Some((network_id, _))) if network_id == genesis.compute_network_id())
+        && !Rules::new(genesis.rules_version).has(Capability::MandatorySignatures)
+    {
+        return Err(ReplicaError::Config(format!(
+            "{} was last used before rules 5, and is unchanged. Run release 0.6.0 on it until rules \
+             5 are active, and then start this release; see docs/upgrades.md",
+            config.data_directory.display()
+        )));
+    }
+    Ok(())
+}
+
 /// Records which replica of which network owns the data directory, and refuses another's.
-/// Returns the format of that record.
 pub(crate) fn check_directory_owner(
     environment: &Environment,
     config: &ReplicaConfig,
     network_id: NetworkId,
-) -> Result<Format, ReplicaError> {
-    let read_owner = |format| {
-        (format, read_value::<(NetworkId, u64)>(environment, &get_owner_path(config), format))
-    };
-    let (format, owner) = match read_owner(OWNER_FORMAT) {
-        (_, Err(StorageError::UnsupportedVersion { .. })) => read_owner(RULES_5_OWNER_FORMAT),
+) -> Result<(), ReplicaError> {
+    let owner = match read_owner(environment, config, EARLY_OWNER_FORMAT) {
+        Err(StorageError::UnsupportedVersion { .. }) => {
+            read_owner(environment, config, OWNER_FORMAT)
+        }
         result => result,
     };
     match owner {
-        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(format),
+        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(()),
         Ok(Some((network_id, id))) => Err(ReplicaError::Config(format!(
             "{} belongs to replica {id} of network {network_id}",
             config.data_directory.display()
         ))),
         Err(error) if !error.is_corrupt() => Err(error.into()),
-        _ => write_owner(environment, config, network_id, OWNER_FORMAT).map(|()| OWNER_FORMAT),
+        _ => {
+            let (path, owner) = (get_owner_path(config), (network_id, config.id));
+            Ok(write_value(environment, &path, OWNER_FORMAT, &owner)?)
+        }
     }
 }
 
@@ -54,26 +74,12 @@ fn get_owner_path(config: &ReplicaConfig) -> PathBuf {
     config.data_directory.join("owner")
 }
 
-fn write_owner(
+fn read_owner(
     environment: &Environment,
     config: &ReplicaConfig,
-    network_id: NetworkId,
     format: Format,
-) -> Result<(), ReplicaError> {
-    Ok(write_value(environment, &get_owner_path(config), format, &(network_id, config.id))?)
-}
-
-/// Follows the activation of rules 5 and its cancellation. A replay may not have reached either yet.
-async fn update_owner_format(node: &Arc<Node>, stored: Format) -> Result<Format, ReplicaError> {
-    let has_rules_5 =
-        node.get_directory().get_rules(BatchId(u64::MAX)).has(Capability::MandatorySignatures);
-    let format = if has_rules_5 { RULES_5_OWNER_FORMAT } else { OWNER_FORMAT };
-    if format.version == stored.version || !(has_rules_5 || *node.is_serving.borrow()) {
-        return Ok(stored);
-    }
-    let write =
-        move |node: &Node| write_owner(&node.environment, &node.config, node.network_id, format);
-    node.run_blocking(write).await.map(|()| format)
+) -> Result<Option<(NetworkId, u64)>, StorageError> {
+    read_value(environment, &get_owner_path(config), format)
 }
 
 /// Returns whether a disk is nearly full, and the other replicas that answer are no majority. `is_disk_low`
@@ -88,15 +94,11 @@ pub(crate) fn lacks_majority_with_space(
 }
 
 /// Polls the peers. Refuses new trades while this disk is nearly full, or while no majority has free space.
-pub(crate) async fn monitor_health(
-    node: Arc<Node>,
-    mut owner_format: Format,
-) -> Result<(), ReplicaError> {
+pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
         // During a pause, no later write would report the failure of a background write.
         node.history.check_writes()?;
         node.trade_index.read().check_writes()?;
-        owner_format = update_owner_format(&node, owner_format).await?;
         let space = node
             .run_blocking(|node| {
                 node.environment.file_system.get_disk_space(&node.config.data_directory)

@@ -113,8 +113,9 @@ pub(crate) async fn run_replica_with_console(
     let network_id = network.compute_network_id();
     environment.file_system.create_directory(&config.data_directory)?;
     let _lock = environment.file_system.lock_directory(&config.data_directory)?;
+    maintenance::check_directory_age(&environment, &config, &network.genesis)?;
     backup::check_restore_finished(&environment, &config)?;
-    let owner_format = maintenance::check_directory_owner(&environment, &config, network_id)?;
+    maintenance::check_directory_owner(&environment, &config, network_id)?;
 
     let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
     let genesis_voters: BTreeSet<_> =
@@ -168,11 +169,6 @@ pub(crate) async fn run_replica_with_console(
     consensus_config.payload_codec = Some(Arc::new(codec));
     consensus_config.bootstrap_deadline_ms =
         backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
-    if config.has_obsolete_permission {
-        tracing::warn!(
-            "allow_lost_majority has no effect; use `kairn restore --allow-lost-majority`"
-        );
-    }
     consensus_config.restored_replicas = backup::find_restored_replicas(
         &environment,
         &config,
@@ -253,7 +249,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(relay::forward_own_commands(node.clone()));
     supervisor.spawn(backup::record_first_service(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
-    supervisor.spawn(maintenance::monitor_health(node.clone(), owner_format));
+    supervisor.spawn(maintenance::monitor_health(node.clone()));
     supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
     supervisor.spawn(maintenance::share_verifications(node.clone()));
     if let [first] = network.genesis.replicas[..] {

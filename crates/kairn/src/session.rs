@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, load_key};
-use kairn_client::{Client, ClientError};
-use kairn_protocol::{NetworkView, find_by_bic};
+use kairn_client::Client;
+use kairn_protocol::find_by_bic;
 
 use crate::exit::WRITES;
 
@@ -119,11 +119,3 @@ impl SessionArgs {
 
 /// Creates clients with the same key that share no connection.
 pub type ClientFactory = Box<dyn Fn() -> Client + Send + Sync>;
-
-/// Returns `None` if the answering replica does not know the query, so that rules 4 are not active.
-pub async fn find_network_view(client: &Client) -> Result<Option<NetworkView>, ClientError> {
-    match client.get_network().await {
-        Err(ClientError::InvalidRequest(_)) => Ok(None),
-        result => result.map(Some),
-    }
-}

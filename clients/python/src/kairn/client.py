@@ -84,7 +84,7 @@ class _QueuedTrade(Trade, frozen=True):
 @dataclass(frozen=True, slots=True)
 class _QueuedPage:
     trades: list[_QueuedTrade]
-    no_conflict_hold_indexes: frozenset[int] | None = None
+    no_conflict_hold_indexes: frozenset[int]
 
 
 class _EncodedTrade(msgspec.Struct, gc=False):
@@ -135,11 +135,6 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
 
 
 _SubmissionCombiner = RequestCombiner[_EncodedTrade, TradeResult, OrderToken]
-
-
-def _has_rejection(response: bytes) -> bool:
-    results = decode_json(response, _SubmitResponse).results
-    return any(result.status == "rejected" for result in results)
 
 
 def _get_statement_path(statement_date: date) -> str:
@@ -274,7 +269,6 @@ class MemberClient:
             body={"trades": trades},
             is_idempotent=True,
             order=order,
-            has_rejection=_has_rejection,
         )
         return decode_json(response, _SubmitResponse).results
 
@@ -581,12 +575,10 @@ class MemberClient:
         page = decode_json(self._get("/v1/queued"), _QueuedPage)
         if holds_conflicts is None:
             return [trade.to_trade() for trade in page.trades]
-        if (indexes := page.no_conflict_hold_indexes) is None:
-            raise ValueError("holds_conflicts needs a node of release 0.6.0 or later")
         return [
             trade.to_trade()
             for index, trade in enumerate(page.trades)
-            if holds_conflicts == (index not in indexes)
+            if holds_conflicts == (index not in page.no_conflict_hold_indexes)
         ]
 
     def _get(self, path: str, **query: object) -> bytes:

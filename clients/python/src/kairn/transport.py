@@ -5,7 +5,7 @@ import random
 import shutil
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -30,8 +30,6 @@ from .models import decode_json
 MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 1.0
 DOWNLOAD_BLOCK_BYTES = 1 << 20
-# Stands in for the order token of release 0.5.0, which has none. A later release takes it for stale.
-NO_ORDER_TOKEN = "none"
 
 ERROR_TYPES: dict[str, type[ApiError]] = {
     "unauthenticated": AuthenticationError,
@@ -125,10 +123,7 @@ class Transport:
 
     def _fetch_order_token(self, order: OrderToken, timeout_seconds: float) -> str:
         query = {"is_for_promotion": "true" if order.is_for_promotion else None}
-        try:
-            response = self.send_request("GET", "/v1/order-token", timeout_seconds, query=query)
-        except NotFoundError:
-            return NO_ORDER_TOKEN
+        response = self.send_request("GET", "/v1/order-token", timeout_seconds, query=query)
         return decode_json(response, dict[str, str])["order_token"]
 
     def send_request(
@@ -142,14 +137,12 @@ class Transport:
         idempotency_key: str | None = None,
         is_idempotent: bool = False,
         order: OrderToken | None = None,
-        has_rejection: Callable[[bytes], bool] | None = None,
         output_path: Path | None = None,
     ) -> bytes:
         """Return the response body, or write it to `output_path`.
 
         A write that may have applied is repeated only with `idempotency_key` or `is_idempotent`.
-        Without `order`, a write gets a new order token. `has_rejection` finds the responses that
-        an earlier attempt could still contradict, at a node that has no order tokens.
+        Without `order`, a write gets a new order token.
         """
         parameters = {key: value for key, value in (query or {}).items() if value is not None}
         target = self._base_path + path + (f"?{urlencode(parameters)}" if parameters else "")
@@ -180,12 +173,7 @@ class Transport:
                         connection.request(method, target, content, headers)
                     response = _receive_headers(connection)
                     if response.status == HTTPStatus.OK:
-                        result = _read_body(response, output_path)
-                        is_unordered = may_be_applied and order_token == NO_ORDER_TOKEN
-                        if is_unordered and has_rejection and has_rejection(result):
-                            failure = RejectedError("rejected", "an earlier attempt may still pass")
-                            break
-                        return result
+                        return _read_body(response, output_path)
                     failure = _decode_error(response.status, response.read())
             except ConnectError as error:
                 failure = error

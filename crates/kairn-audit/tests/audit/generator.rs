@@ -35,8 +35,8 @@ pub const FIRST_RULES_5_SEED: u64 = 120;
 /// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
 /// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4.
 pub fn generate_history(seed: u64) -> Network {
-    let target_rules = if seed < FIRST_RULES_5_SEED { RULES_4 } else { RULES_5 };
-    let has_long_interval = target_rules == RULES_5 && seed.is_multiple_of(5);
+    let target_rules = if seed < FIRST_RULES_5_SEED { 4 } else { 5 };
+    let has_long_interval = target_rules == 5 && seed.is_multiple_of(5);
     let parameters = Parameters {
         batch_interval_ms: if has_long_interval { 2 * 3_600_000 } else { 10_000 },
         max_retry_trades: if seed.is_multiple_of(2) { 1000 } else { 8 },
@@ -238,7 +238,7 @@ impl Generator {
     ) {
         self.submitted_rows
             .extend(rows.iter().map(|(id, terms)| (member, (trade_date, id.clone(), *terms))));
-        if self.target_rules >= RULES_5
+        if self.target_rules >= 5
             && let Some((trade_id, terms)) = rows.first()
         {
             self.instruct_id(member, &(trade_date, trade_id.clone(), *terms));
@@ -249,18 +249,17 @@ impl Generator {
         let group =
             TradeGroup::pack(trade_date, rows.iter().map(|(id, terms)| (id.as_bytes(), *terms)));
         let holds_conflicts =
-            self.rng.random_bool(if self.installed_rules >= RULES_4 { 0.6 } else { 0.1 });
+            self.rng.random_bool(if self.installed_rules >= 4 { 0.6 } else { 0.1 });
         let current_epoch = self.network.ledger.admission().history_epoch().id;
         let epoch = self.draw_item(&[current_epoch, current_epoch, HistoryEpochId(1)]);
         let epoch = self.rng.random_bool(0.2).then_some(epoch);
-        let payload = match epoch
-            .filter(|_| self.installed_rules >= RULES_5 && rows.len().is_multiple_of(2))
-        {
-            Some(id) => {
-                SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, id)
-            }
-            None => SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, epoch),
-        };
+        let payload =
+            match epoch.filter(|_| self.installed_rules >= 5 && rows.len().is_multiple_of(2)) {
+                Some(id) => {
+                    SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, id)
+                }
+                None => SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, epoch),
+            };
         self.send_payload(Principal::Member(member), payload.into());
     }
 

@@ -44,7 +44,7 @@ impl Default for Network {
 impl Network {
     /// Each member opens with `balance` of every asset, and takes trades from every other.
     pub fn new(member_count: u16, balance: u64, parameters: Parameters) -> Self {
-        Self::with_genesis(RULES_4, 3, member_count, balance, parameters)
+        Self::with_genesis(4, 3, member_count, balance, parameters)
     }
 
     pub fn with_genesis(

@@ -64,7 +64,7 @@ fn every_history_of_the_ledger_passes() {
 
 #[test]
 fn growth_from_a_single_replica_passes() {
-    let mut network = Network::with_genesis(RULES_4, 1, 2, 80, Parameters::default());
+    let mut network = Network::with_genesis(4, 1, 2, 80, Parameters::default());
     let signer = Principal::Replica(ReplicaId(2));
     let (key, address) = (derive_key(signer).public_key(), "replica-2:7400".to_owned());
     for (signer, command, expected_count) in [

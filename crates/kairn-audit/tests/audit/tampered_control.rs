@@ -58,7 +58,7 @@ fn the_clock_goes_back_only_on_request_and_admits_no_duplicate() {
 fn repeat_of_a_future_dated_trade_is_a_duplicate_from_rules_5() {
     let duplicate = TradeAck::Duplicate(TradeNumber::new(BatchId(2), 0));
     for (rules_version, expected, wrong_ack) in
-        [(RULES_4, OUTSIDE_WINDOW, duplicate), (RULES_5, duplicate, OUTSIDE_WINDOW)]
+        [(4, OUTSIDE_WINDOW, duplicate), (5, duplicate, OUTSIDE_WINDOW)]
     {
         let parameters = Parameters { max_clock_step_ms: 9 * DAY_MS, ..Parameters::default() };
         let mut network = Network::with_genesis(rules_version, 3, 2, 100, parameters);
@@ -186,7 +186,7 @@ fn execute_during_upgrade(report_count: usize, signer: Principal, command: Comma
     let replicas = (1..=3).map(|id| Principal::Replica(ReplicaId(id)));
     let members = (0..2).map(|id| Principal::Member(MemberId(id)));
     for reporter in replicas.chain(members).take(report_count) {
-        network.execute(reporter, &Command::ReportRules { version: RULES_4 });
+        network.execute(reporter, &Command::ReportRules { version: 4 });
     }
     network.execute(signer, &command);
     network
@@ -194,11 +194,11 @@ fn execute_during_upgrade(report_count: usize, signer: Principal, command: Comma
 
 #[test]
 fn detects_rules_that_apply_too_early() {
-    let activation = Command::ActivateRules { version: RULES_4, first_batch: BatchId(1) };
+    let activation = Command::ActivateRules { version: 4, first_batch: BatchId(1) };
     for (report_count, signer, command, expected_cause) in [
         (2, Principal::Operator, activation.clone(), "a replica has not reported"),
         (4, Principal::Operator, activation.clone(), "a member has not reported"),
-        (2, BUYER, Command::ReportRules { version: RULES_4 }, "a replica has not reported"),
+        (2, BUYER, Command::ReportRules { version: 4 }, "a replica has not reported"),
         (5, BANK, Command::DepositOnce(Vec::new()), "later rules"),
         (5, Principal::Operator, Command::SetPaused { is_paused: false }, "later rules"),
     ] {

@@ -11,14 +11,13 @@ use kairn_api::{
     create_settlement_client,
     proto::{SubmitRequest, SubmitResponse},
 };
-use kairn_protocol::{Answer, Query, encode};
+use kairn_protocol::encode;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::SharedState;
 use crate::{
-    query::send_query,
     server::{Server, ServerId},
     server_set::ServerSet,
 };
@@ -27,7 +26,6 @@ use crate::{
 const MAX_SILENT_TICKS_WAITING: u32 = 5;
 /// An idle server responds every second. This also bounds the opening of a stream.
 const MAX_SILENT_TICKS_IDLE: u32 = 25;
-const EPOCH_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(100);
 
 /// The most by which repeated silences lengthen the timeout, and how long each factor lasts.
@@ -84,12 +82,9 @@ impl SubmitStream {
             // A response of empty replies takes 32 times its length once it is decoded.
             client = client.max_decoding_message_size(kairn_api::MAX_REQUEST_BYTES);
         }
-        let (server_set, target) = (servers.clone(), server.clone());
         let call = async move {
             futures::future::OptionFuture::from(delay.map(tokio::time::sleep)).await;
-            let response = client.submit(requests).await?;
-            check_history_epoch(&server_set, target).await?;
-            Ok::<_, Status>(response)
+            client.submit(requests).await
         };
         Self {
             server,
@@ -157,31 +152,6 @@ impl SubmitStream {
         self.server.discard_connection();
         self.server.abandoned.notify_waiters();
         Err(Status::deadline_exceeded("no heartbeat"))
-    }
-}
-
-/// Fails if the network has left the required history epoch. The stream to `server` must have begun:
-/// a restore ends every stream, so one check covers all its commands.
-async fn check_history_epoch(servers: &ServerSet, server: Arc<Server>) -> Result<(), Status> {
-    let Some(&expected) = servers.required_epoch.get() else { return Ok(()) };
-    // A replica serves only once it has applied the start of its epoch.
-    let is_gateway = server.id.is_gateway();
-    let replica = if is_gateway { servers.wait_for_replica(None).await } else { server };
-    let query = Query::Network { is_linearizable: is_gateway };
-    match send_query(servers, &replica, &query, EPOCH_QUERY_TIMEOUT).await {
-        Ok(Answer::Network(network))
-            if network.epochs.last().map(|epoch| epoch.id).unwrap_or_default() == expected =>
-        {
-            Ok(())
-        }
-        Ok(_) => Err(Status::unavailable("the network was restored, and has a new history epoch")),
-        // Release 0.4.0 has neither the query nor history epochs.
-        Err(status) if status.code() == Code::InvalidArgument => Ok(()),
-        Err(status) if is_gateway => {
-            servers.record_unavailable(&replica);
-            Err(Status::unavailable(replica.describe_failure(&status)))
-        }
-        Err(status) => Err(status),
     }
 }
 

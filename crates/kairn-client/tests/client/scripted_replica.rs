@@ -100,7 +100,7 @@ impl ScriptedReplica {
                 })
             }
             Query::Network { .. } => Answer::Network(NetworkView {
-                rules_version: RULES_4,
+                rules_version: 4,
                 accepts_member_reports: true,
                 is_paused: false,
                 epochs: vec![state.history_epoch],

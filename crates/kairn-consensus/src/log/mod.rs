@@ -65,10 +65,6 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub fn enable_format_2(&self) {
-        self.log.enable_format_2(Entry::locate_payload);
-    }
-
     pub async fn open(
         environment: &Environment,
         config: &ConsensusConfig,
@@ -78,6 +74,7 @@ impl LogStore {
         let arguments = (environment.clone(), config.clone());
         let open_files = move || Disk::open(&arguments.0, &arguments.1, restored);
         let (disk, view) = environment.run_blocking(open_files).await?;
+        disk.log.enable_packing(Entry::locate_payload);
         let (queue, receiver) = mpsc::unbounded_channel();
         let last_log_id = view.get_last();
         let durable_log_id = watch::Sender::new(last_log_id);

@@ -15,9 +15,6 @@ pub struct GatewayConfig {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub listen_address: String,
-    /// Has no effect. It is read so that the files of release 0.5.0 load.
-    #[serde(default, rename = "skip_endorsement", skip_serializing)]
-    pub has_obsolete_endorsement_switch: bool,
     /// The health checks and metrics, which are off if absent.
     pub monitoring: Option<MonitoringConfig>,
 }
@@ -32,7 +29,6 @@ impl GatewayConfig {
             network_file: network_file.into(),
             key_file: key_file.into(),
             listen_address: listen_address.into(),
-            has_obsolete_endorsement_switch: false,
             monitoring: None,
         }
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{Capability, RULES_4, RULES_5, limits::MAX_AMOUNT, *};
+use kairn_protocol::{Capability, limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

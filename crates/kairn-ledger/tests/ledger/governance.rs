@@ -85,7 +85,7 @@ fn single_replica_keeps_settling_until_a_second_proves_its_key() {
         network.run_batch();
         network
     };
-    assert_eq!(list_signers(&add_second_replica(FIRST_RULES_VERSION)), [1, 2]);
+    assert_eq!(list_signers(&add_second_replica(Rules::FIRST.version())), [1, 2]);
     let mut network = add_second_replica(RULES_VERSION);
     assert_eq!(list_signers(&network), [1]);
     assert_eq!(remove_replica(&mut network, 2), DONE);

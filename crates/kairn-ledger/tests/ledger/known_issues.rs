@@ -61,11 +61,3 @@ fn transfers_grow_with_pairs_of_members_and_not_with_instruments() {
     assert_eq!(counts.settled_count, 100);
     assert!(counts.transfer_count <= 2, "known issue K26: {} transfers", counts.transfer_count);
 }
-
-#[test]
-#[should_panic(expected = "known issue K39")]
-fn member_can_require_matching_before_rules_4() {
-    let mut network = Network::with_rules(3, 2, 1);
-    let outcome = network.send(ALICE, build_agreement(BOB, AgreementLimit::MatchedUnlimited));
-    assert_eq!(outcome, DONE, "known issue K39");
-}

@@ -237,7 +237,7 @@ impl Model {
         let Outcome::Applied(receipt) = record.outcome else { return };
         let (command, request_key) = record.command.decode_payload().unwrap();
         let signer = record.command.signer;
-        if self.rules_version >= RULES_4 {
+        if self.rules_version >= crate::network::RULES_4 {
             self.check_order(signer, record.command.sequence, &command);
             assert!(
                 request_key.is_none_or(|it| self.applied_keys.insert((signer, it.key))),
@@ -534,7 +534,9 @@ impl Model {
             let is_covered = can_pay(trade.buyer, AssetId::CASH, trade.amount)
                 && can_pay(trade.seller, trade.instrument, trade.quantity);
             assert!(
-                !(is_covered && closing.is_readmission_enabled && result.rules_version >= RULES_4),
+                !(is_covered
+                    && closing.is_readmission_enabled
+                    && result.rules_version >= crate::network::RULES_4),
                 "{trade:?} is covered"
             );
         }

@@ -6,6 +6,8 @@ use kairn_protocol::*;
 
 use crate::model::Model;
 
+pub const RULES_4: u32 = 4;
+pub const RULES_5: u32 = 5;
 pub const CASH: AssetId = AssetId::CASH;
 pub const BOND: AssetId = AssetId(1);
 pub const EQUITY: AssetId = AssetId(2);
@@ -116,7 +118,7 @@ impl Network {
 
     /// Returns a network that started under the rules of the first release.
     pub fn with_first_rules(member_count: u16, instrument_count: usize) -> Self {
-        Self::with_rules(FIRST_RULES_VERSION, member_count, instrument_count)
+        Self::with_rules(Rules::FIRST.version(), member_count, instrument_count)
     }
 
     pub fn with_rules(rules_version: u32, member_count: u16, instrument_count: usize) -> Self {

@@ -23,7 +23,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
     let node = state.get_node()?;
     let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
     let network = state.probe_network(&node).await;
-    let is_ready = !state.padded_ids.is_scanning() && is_node_ready(&node, network.identity).await;
+    let is_ready = is_node_ready(&node, network.identity).await;
     let problems = list_problems(&state, &node, &network).await;
     let books = node.context().books.read().await;
     let cursor = Cursor::from_books(&node, &books);

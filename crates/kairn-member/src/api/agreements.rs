@@ -46,7 +46,6 @@ fn describe_agreement(names: &Names, &Agreement { submitter, limit }: &Agreement
 struct AgreementChange {
     views: Vec<AgreementView>,
     current_limits: BTreeMap<MemberId, AgreementLimit>,
-    has_rules_4: bool,
     requires_own_record: bool,
 }
 
@@ -62,7 +61,6 @@ pub(super) async fn resolve_agreements(
     let change = AgreementChange {
         views,
         current_limits: current.into_iter().map(|it| (it.submitter, it.limit)).collect(),
-        has_rules_4: node.context().role.get_state().has_rules_4(),
         requires_own_record: node.requires_own_record(),
     };
     state.convert(node, change, |names, change: &AgreementChange| change.resolve(names)).await?
@@ -99,14 +97,10 @@ impl AgreementChange {
         let mode = match requested {
             Some(AgreementModeView::Matched) => Matched,
             Some(AgreementModeView::Trusted) => Trusted,
-            // Before rules 4, such a node holds the unmatched trades of a trusted agreement itself.
-            None if self.requires_own_record && !self.has_rules_4 => Trusted,
             None => current.filter(|_| !self.requires_own_record).unwrap_or(Matched),
         };
         match mode {
-            Matched if !self.has_rules_4 => Err("cannot have a matched agreement until the \
-                operator activates rules 4; wait for that, or choose the mode `trusted`"),
-            Trusted if self.has_rules_4 && self.requires_own_record => {
+            Trusted if self.requires_own_record => {
                 Err("cannot be trusted while funding.requires_own_record is set")
             }
             mode => Ok(mode),

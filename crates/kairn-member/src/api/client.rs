@@ -34,8 +34,6 @@ const MAX_OPEN_SUBMISSIONS: usize = 4;
 const MAX_OUTBOX_RETRIES: usize = 15;
 /// How often a submission is repeated with a new order token.
 const MAX_TOKEN_RETRIES: usize = 15;
-/// Stands in for the order token of release 0.5.0, which has none. A later release takes it for stale.
-const NO_ORDER_TOKEN: &str = "none";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiClientError {
@@ -181,11 +179,8 @@ impl ApiClient {
 
     async fn fetch_order_token(&self, is_for_promotion: bool) -> Result<String, ApiClientError> {
         let query = [("is_for_promotion", is_for_promotion.then_some(true))];
-        match self.get(&["order-token"], &query).await {
-            Ok(OrderTokenResponse { order_token }) => Ok(order_token),
-            Err(ApiClientError::Response { status: 404, .. }) => Ok(NO_ORDER_TOKEN.to_owned()),
-            Err(error) => Err(error),
-        }
+        let OrderTokenResponse { order_token } = self.get(&["order-token"], &query).await?;
+        Ok(order_token)
     }
 
     /// Sends a write that overrides no later one. It fetches `order_token` if that is absent.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, NodeEpoch,
-    RULES_5, Receipt, Rejection, RequestKey, TradeId, encode,
+    Receipt, Rejection, RequestKey, TradeId, encode,
 };
 use tokio::{
     sync::oneshot,
@@ -17,7 +17,7 @@ use super::{
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
     freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands, wait_while_running},
-    id_holds::{ID_SKIPPED, has_rules_5},
+    id_holds::ID_SKIPPED,
     names::Names,
     projection::find_shortfall,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
@@ -329,9 +329,6 @@ async fn resolve_command(
             asset: find_asset(asset).await?,
             amount: amount.0,
         }]),
-        CommandRequest::FinishRecovery {} if !has_rules_5(node).await? => {
-            return Err(MemberError::RulesTooOld(RULES_5).into());
-        }
         CommandRequest::FinishRecovery {} => Command::FinishRecovery,
         CommandRequest::ReportReady {} => Command::ReportReady,
         CommandRequest::Revoke { asset } => Command::Revoke { asset: find_asset(asset).await? },

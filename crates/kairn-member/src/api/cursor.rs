@@ -53,14 +53,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue F42")]
-    fn accepts_a_cursor_that_release_0_4_issued_after_a_restore() {
-        let restored = HistoryEpoch { id: HistoryEpochId(7), first_index: 100, ..<_>::default() };
-        let result = Cursor::from(U128(120)).check_history(&[HistoryEpoch::default(), restored]);
-        assert!(result.is_ok(), "known issue F42");
-    }
-
-    #[test]
     fn resumes_at_the_earliest_fork_after_the_cursors_epoch() {
         let epochs = [(0, 0, 0), (7, 100, 9), (8, 50, 4)].map(|(id, first_index, batch_id)| {
             HistoryEpoch { id: HistoryEpochId(id), first_index, last_settled: BatchId(batch_id) }

@@ -142,8 +142,8 @@ impl From<MemberError> for ApiError {
             MemberError::Standby | MemberError::Superseded { .. } => {
                 Self::new(StatusCode::CONFLICT, "not_active", error)
             }
-            MemberError::RulesTooOld(_) => {
-                Self::new(StatusCode::CONFLICT, "rules_not_active", error)
+            MemberError::PaddedIdsPossible(_) => {
+                Self::new(StatusCode::CONFLICT, "padded_ids_possible", error)
             }
             MemberError::RequestSuperseded => Self::new(StatusCode::CONFLICT, "superseded", error),
             MemberError::StaleOrderToken => {

@@ -64,7 +64,6 @@ impl ExpiredRows {
         deadline: Instant,
     ) -> ExpiredAnswers {
         let context = node.context();
-        let holds_conflicts = holds_conflicts && context.role.get_state().has_rules_4();
         let (mut acks, mut hold_indexes, mut numbers) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (index, verdict) in self.0 {
             let ack = match verdict {

@@ -1,12 +1,11 @@
-//! Holds or releases trades that the network has not accepted yet. It needs rules 5.
+//! Holds or releases trades that the network has not accepted yet.
 //!
 //! The ledger marks the id, and holds the trade when it accepts it. The node marks only an id that it
 //! has queued, or that the ledger has marked already, so a mistyped id is still an error.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    Command, HistoryEpochId, Instruction, MemberId, RULES_5, TradeId, TradeNumber,
-    limits::MAX_IDS_PER_QUERY,
+    Command, HistoryEpochId, Instruction, MemberId, TradeId, TradeNumber, limits::MAX_IDS_PER_QUERY,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
@@ -29,11 +28,6 @@ pub(super) const ID_SKIPPED: &str = "the trade is not accepted yet, and a later 
     one, its trade_date is outside the retention window, or the member has too many marked ids";
 const MAX_CONCURRENT_QUERIES: usize = 8;
 
-pub(super) async fn has_rules_5(node: &MemberNode) -> Result<bool, ApiError> {
-    Ok(node.context().role.get_state().has_rules_4()
-        && node.client().get_network().await?.rules_version >= RULES_5)
-}
-
 pub(super) async fn list_queued_ids(
     node: &MemberNode,
     is_selected: impl Fn(&NewTrade) -> bool + Send + 'static,
@@ -48,7 +42,7 @@ pub(super) async fn find_listed_ids(
     node: &MemberNode,
     trade_ids: Vec<TradeId>,
 ) -> Result<Vec<DatedId>, ApiError> {
-    if trade_ids.is_empty() || !has_rules_5(node).await? {
+    if trade_ids.is_empty() {
         return Ok(Vec::new());
     }
     // In this order, a row that is rejected meanwhile is in one of the lists.

@@ -36,7 +36,6 @@ pub(super) async fn send_commands<T: Copy + Send + Sync>(
         let command = send_command(node, request, targets.to_vec(), common_change, build_command);
         match timeout(NETWORK_TIMEOUT, command).await {
             Ok(Ok(results)) => Ok(results),
-            Ok(Err(error @ MemberError::RulesTooOld(_))) => Err(error.into()),
             result => Err(create_unanswered_error(result)),
         }
     });

@@ -26,7 +26,7 @@ pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
 const SUBMITTED_LATER: &str = "a submission of the trade began after this cancellation";
 
 /// Holds, releases or cancels up to 100,000 listed trades, or all pending trades with one
-/// counterparty. It needs rules 4.
+/// counterparty.
 ///
 /// Each trade succeeds or fails by itself. The request takes no idempotency key: a repeat gives the
 /// same instruction to the trades that are pending then.

@@ -32,9 +32,6 @@ pub(super) async fn check_readiness(
     State(state): State<Arc<ApiState>>,
 ) -> Result<&'static str, ApiError> {
     let node = state.get_ready_node()?;
-    if state.padded_ids.is_scanning() {
-        return Err(ApiError::unavailable("the member node is reading its event stream"));
-    }
     let probe = state.probe_network(&node).await;
     match probe.identity.filter(|_| probe.state != NetworkState::Unreachable) {
         // The route needs no token, so it does not pass on the cause, which names replicas.
@@ -53,7 +50,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
     node.get_hop_stats().register_metrics(&mut registry);
     let start_times = Family::<[(&str, String); 1], Gauge>::default();
     let probe = state.probe_network(&node).await;
-    let is_ready = !state.padded_ids.is_scanning() && is_node_ready(&node, probe.identity).await;
+    let is_ready = is_node_ready(&node, probe.identity).await;
     let problems = list_problems(&state, &node, &probe).await;
     for outage in problems.into_iter().filter(|problem| problem.is_outage) {
         let start_seconds = outage.since_ms.map_or(1, |since_ms| since_ms / 1000);

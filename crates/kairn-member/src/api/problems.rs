@@ -6,7 +6,7 @@ use std::{
 };
 
 use kairn_client::SubmitDelay;
-use kairn_protocol::Problem;
+use kairn_protocol::{Problem, TradeDate};
 
 use super::{ApiState, shortfalls::read_shortfalls, state::NetworkProbe, types::NetworkState};
 use crate::{Delay, MemberNode, NodeRole};
@@ -76,14 +76,15 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         "catching_up",
         "This node is reading its event stream, and funds no batch until it has caught up.",
     );
-    report(
-        state.padded_ids.has_unscanned_dates(),
-        state.padded_ids.is_scanning(),
-        "reading_trade_ids",
-        "Trades of some or all dates get 503 until this node has read its event stream for ids that \
-         release 0.4.0 accepted with spaces. If its log keeps saying `cannot read the padded trade \
-         ids`, see `skips_padded_id_check` in docs/upgrades.md.",
-    );
+    let last_padded_date = *state.last_padded_date.lock();
+    if let Some(last_date) = last_padded_date {
+        let today = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
+        let message = format!(
+            "Trades dated {last_date} or earlier are refused, because release 0.4.0 may have accepted \
+             their ids with spaces. See `skips_padded_id_check` in docs/upgrades.md."
+        );
+        report(true, today <= last_date, "padded_ids_possible", &message);
+    }
     report(
         node.role() == NodeRole::Superseded,
         true,

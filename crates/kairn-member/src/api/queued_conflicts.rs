@@ -59,3 +59,32 @@ pub(super) async fn wait_for_queued_conflicts(
         sleep(POLL_INTERVAL).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::TradeAck;
+
+    use super::*;
+    use crate::node_fixture::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_release_leaves_no_barrier_for_the_retry_of_a_queued_row() {
+        let mut fixture = Fixture::start(1, create_parameters()).await;
+        let buyer = fixture.try_start_node(BUYER, Default::default(), None).await.unwrap();
+        let seller = fixture.start_node(SELLER).await;
+        let TradeAck::Accepted(number) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+        wait_for_batches(&buyer, 1).await;
+        fixture.set_isolated(BUYER, true);
+        let (order, mut row) = (&buyer.context().order, create_trades(BUYER, 0..1)[0]);
+        row.terms.amount += 1;
+        let first_token = order.issue_token(buyer.node_epoch()).to_string();
+        buyer.submit_trades(vec![row]).await.unwrap();
+
+        let trades = [(number, row.to_subject())];
+        let blocked = wait_for_queued_conflicts(&buyer, &trades, order.start_request(None)).await;
+        assert_eq!(blocked.unwrap().len(), 1);
+        let mut retry = order.start_request(None);
+        order.set_first_token(&mut retry, &first_token);
+        assert!(!order.is_released_since(&retry, row.to_subject()));
+    }
+}

@@ -1,9 +1,9 @@
-//! Withdraws the queued trades that a cancellation names during a pause. It needs rules 5.
+//! Withdraws the queued trades that a cancellation names during a pause.
 //!
 //! Such a trade has no number to instruct, and could be accepted and settle right after the pause. The
 //! ledger rejects its row instead, and every later one with its id. That is final.
 
-use kairn_protocol::{MemberId, RULES_5, TradeDate, TradeId, TradeNumber};
+use kairn_protocol::{MemberId, TradeDate, TradeId, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{error::ApiError, freshness::wait_while_running, state::NETWORK_TIMEOUT};
@@ -41,11 +41,10 @@ impl QueuedTrades {
         is_selected: impl Fn(&NewTrade) -> bool + Send + 'static,
     ) -> Result<Self, ApiError> {
         let context = node.context();
-        if !context.role.get_state().has_rules_4() || node.get_outbox_status().trade_count == 0 {
+        if node.get_outbox_status().trade_count == 0 {
             return Ok(Self::default());
         }
-        let network = node.client().get_network().await?;
-        if !network.is_paused || network.rules_version < RULES_5 {
+        if !node.client().get_network().await?.is_paused {
             return Ok(Self::default());
         }
         let (order, rows) = (context.order.clone(), context.outbox.iter_trades());

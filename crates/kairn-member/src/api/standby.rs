@@ -94,7 +94,7 @@ async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, A
     let page = QueuedPage {
         trades: Vec::new(),
         total_count: total_count as u64,
-        no_conflict_hold_indexes: Some(no_conflict_hold_indexes),
+        no_conflict_hold_indexes,
     };
     stream_named_items(state, node, page, trades, describe_queued).await
 }

@@ -5,8 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kairn_client::{ClientError, Directory};
-use kairn_protocol::{Answer, Genesis, Identity, Problem, PublicKey, Query};
+use kairn_client::Directory;
+use kairn_protocol::{Answer, Genesis, Identity, Problem, PublicKey, Query, TradeDate};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -14,7 +14,6 @@ use super::{
     error::ApiError,
     freshness::{are_books_readable, wait_while_running},
     names::Names,
-    padded_ids::PaddedIds,
     projection::Exposures,
     responses::ResponseLimit,
     shared_scan::SharedScan,
@@ -23,6 +22,7 @@ use super::{
 };
 use crate::{
     FundingPolicy, MemberError, MemberNode,
+    activation::ActivationProblem,
     funding::EarlyStop,
     request_order::{RequestOrder, RequestStart},
 };
@@ -62,7 +62,9 @@ pub(crate) struct ApiState {
     pub node: Mutex<Option<MemberNode>>,
     pub early_stop: Arc<EarlyStop>,
     pub order: Arc<RequestOrder>,
-    pub padded_ids: Arc<PaddedIds>,
+    pub activation_problem: ActivationProblem,
+    /// See [`crate::legacy::find_last_padded_date`].
+    pub last_padded_date: Mutex<Option<TradeDate>>,
     pub rotations: mpsc::Sender<(RequestStart, RotationReply)>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
@@ -99,7 +101,8 @@ impl ApiState {
             node: Mutex::new(None),
             early_stop,
             order: RequestOrder::new(process_id),
-            padded_ids: Arc::default(),
+            activation_problem: Default::default(),
+            last_padded_date: Default::default(),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
@@ -115,7 +118,10 @@ impl ApiState {
 
     pub(super) fn get_node(&self) -> Result<MemberNode, ApiError> {
         let node = self.node.lock().clone();
-        node.ok_or_else(|| ApiError::unavailable("the member node is waiting for the cluster"))
+        node.ok_or_else(|| match &*self.activation_problem.lock() {
+            Some(problem) => ApiError::unavailable(problem),
+            None => ApiError::unavailable("the member node is waiting for the cluster"),
+        })
     }
 
     /// Returns whether the node's policy answers funding calls.
@@ -190,8 +196,6 @@ impl ApiState {
         let state = match network {
             Ok(network) if network.is_paused => NetworkState::Paused,
             Ok(_) => NetworkState::Running,
-            // A replica that does not know the query cannot be paused.
-            Err(ClientError::InvalidRequest(_)) if identity.is_ok() => NetworkState::Running,
             Err(_) => NetworkState::Unreachable,
         };
         let mut outages = if let Ok(Answer::Problems(it)) = problems { it } else { Vec::new() };

@@ -11,8 +11,7 @@ use axum::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    RULES_4, Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date,
-    parse_trade_id,
+    Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date, parse_trade_id,
 };
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
@@ -24,12 +23,10 @@ use utoipa::IntoParams;
 
 use super::{
     ApiState,
-    earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
     expired_trades::{ExpiredRows, UNKNOWN_REASON},
     freshness::{run_until_stopped, wait_for_own_commands},
     names::Names,
-    padded_ids::REJECTION_REASON,
     responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     state::NETWORK_TIMEOUT,
     trade_decoder::{BodySplitter, BorrowedTrade, DecodeError, Fragment, check_submission_size},
@@ -37,6 +34,7 @@ use super::{
 };
 use crate::{
     MemberError, MemberNode, NewTrade, Submission, SubmissionProgress,
+    legacy::check_trade_date,
     released_conflicts::check_repeated_rows,
     request_order::{RequestStart, TradeSubject},
 };
@@ -88,6 +86,9 @@ pub(super) async fn submit_trades(
     let mut rows = read_submission(&state, &node, body).await?;
     if !rows.trades.is_sorted_by_key(|trade| trade.trade_date) {
         rows = environment.run_blocking(move || rows.sort_by_date()).await;
+    }
+    if let Some(oldest) = rows.trades.first() {
+        check_trade_date(oldest.trade_date, *state.last_padded_date.lock())?;
     }
     let timeout = parameters
         .timeout_ms
@@ -165,38 +166,10 @@ async fn read_submission(
 ) -> Result<Rows, ApiError> {
     let jobs = split_body(body).map_ok(|fragment| state.convert(node, fragment, resolve_trades));
     let mut fragments = pin!(jobs.try_buffered(MAX_CONCURRENT_JOBS));
-    let (mut rows, mut lookup) = (Rows::default(), SpellingLookup::new());
+    let mut rows = Rows::default();
     while let Some(fragment) = fragments.try_next().await? {
-        let ResolvedFragment { mut trades, mut misspelled } =
-            fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
+        let trades = fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
         check_submission_size(0, rows.rows.len() + trades.len())?;
-        // The look-up lets such a row through if the network has the id without padding too.
-        for (index, trade) in
-            state.padded_ids.find_trimmed_repeats(node, &mut lookup, &trades).await?
-        {
-            trades[index] = Err(Box::new(InvalidRow {
-                trade_id: trade.trade_id.to_string(),
-                subject: Some(TradeSubject::new(trade.trade_date, &trade.trade_id)),
-                reason: REJECTION_REASON.to_owned(),
-                is_unknown: false,
-            }));
-            misspelled.push((index, trade));
-        }
-        // Release 0.4.0 could not run a network that began under rules 4.
-        let may_be_accepted = state.genesis.rules_version < RULES_4;
-        for (index, _) in &misspelled {
-            trades[*index]
-                .as_mut()
-                .err()
-                .into_iter()
-                .for_each(|row| row.is_unknown = may_be_accepted);
-        }
-        for (index, answer) in lookup.find_repeats(node, misspelled).await {
-            match (answer, &mut trades[index]) {
-                (None, Err(row)) => row.is_unknown = false,
-                (answer, row) => answer.into_iter().for_each(|trade| *row = Ok(trade)),
-            }
-        }
         trades.into_iter().for_each(|trade| rows.push_row(trade));
         rows.reserve_memory(&state.submission_budget)?;
     }
@@ -237,9 +210,9 @@ struct InvalidRow {
     /// Present if the date and the id are valid.
     subject: Option<TradeSubject>,
     reason: String,
-    /// Whether the network may have accepted the trade as it is spelled.
-    is_unknown: bool,
 }
+
+type ResolvedRow = Result<NewTrade, Box<InvalidRow>>;
 
 /// What the outbox and the response need of the request.
 #[derive(Default)]
@@ -254,7 +227,7 @@ struct Rows {
 }
 
 impl Rows {
-    fn push_row(&mut self, trade: Result<NewTrade, Box<InvalidRow>>) {
+    fn push_row(&mut self, trade: ResolvedRow) {
         let row = trade.map(|trade| {
             self.trades.push(trade);
             self.trades.len() - 1
@@ -312,9 +285,6 @@ impl Rows {
                 Err(row) => {
                     (result.trade_id, result.reason) =
                         (row.trade_id.clone(), Some(row.reason.clone()));
-                    if row.is_unknown {
-                        result.status = SubmissionStatus::Unknown;
-                    }
                 }
             }
             result
@@ -356,31 +326,23 @@ fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize, 
     }
 }
 
-struct ResolvedFragment {
-    trades: Vec<Result<NewTrade, Box<InvalidRow>>>,
-    /// The invalid `trades` that release 0.4.0 would have accepted, by index.
-    misspelled: Vec<(usize, NewTrade)>,
-}
-
-fn resolve_trades(names: &Names, fragment: &Fragment) -> Result<ResolvedFragment, DecodeError> {
+fn resolve_trades(names: &Names, fragment: &Fragment) -> Result<Vec<ResolvedRow>, DecodeError> {
     let requests = fragment.decode_trades()?;
-    let (mut trades, mut misspelled) = (Vec::with_capacity(requests.len()), Vec::new());
+    let mut trades = Vec::with_capacity(requests.len());
     for run in requests.chunk_by(|left, right| left.trade_date == right.trade_date) {
         let trade_date =
             parse_trade_date(&run[0].trade_date).map_err(|error| format!("trade_date {error}"));
         for request in run {
             let trade = trade_date.clone().and_then(|date| resolve_trade(names, request, date));
-            let index = trades.len();
             trades.push(trade.map_err(|reason| {
-                misspelled.extend(resolve_as_written(names, request).map(|trade| (index, trade)));
                 let trade_id = shorten_text(&request.trade_id, MAX_ECHOED_ID_BYTES).into_owned();
                 let key = trade_date.as_ref().ok().zip(parse_trade_id(&request.trade_id).ok());
                 let subject = key.map(|(trade_date, id)| TradeSubject::new(*trade_date, &id));
-                Box::new(InvalidRow { is_unknown: false, trade_id, subject, reason })
+                Box::new(InvalidRow { trade_id, subject, reason })
             }));
         }
     }
-    Ok(ResolvedFragment { trades, misspelled })
+    Ok(trades)
 }
 
 fn resolve_trade(
@@ -394,10 +356,7 @@ fn resolve_trade(
     Ok(NewTrade { trade_date, trade_id, terms })
 }
 
-pub(super) fn resolve_terms(
-    names: &Names,
-    request: &BorrowedTrade,
-) -> Result<TradeTerms, TradeRejection> {
+fn resolve_terms(names: &Names, request: &BorrowedTrade) -> Result<TradeTerms, TradeRejection> {
     let find_member = |bic| names.find_member(bic).ok_or(TradeRejection::UnknownMember);
     let (side, counterparty) = match (find_member(&request.buyer)?, find_member(&request.seller)?) {
         (buyer, seller) if buyer == names.member => (Side::Buy, seller),

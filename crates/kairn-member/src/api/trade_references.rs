@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kairn_client::ClientError;
 use kairn_protocol::{
     Instruction, MemberId, TradeDate, TradeId, TradeNumber,
     limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
@@ -15,8 +14,8 @@ use super::{
     ApiState,
     error::ApiError,
     id_holds::{
-        find_listed_ids, has_rules_5, instruct_selected_ids, list_queued_ids,
-        prepare_counterparty_ids, release_rejected_rows,
+        find_listed_ids, instruct_selected_ids, list_queued_ids, prepare_counterparty_ids,
+        release_rejected_rows,
     },
     queued_trades::{
         DatedId, NOT_PENDING, QueuedTrades, STILL_QUEUED, SelectedTrade, Selection, find_numbers,
@@ -32,7 +31,6 @@ use crate::{
 
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
 const MAX_CONCURRENT_SEARCHES: usize = 2;
-const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -230,12 +228,9 @@ pub(super) async fn select_counterparty_trades(
     counterparty: MemberId,
 ) -> Result<(Selection, UnacceptedTrades), ApiError> {
     let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
-    let unaccepted = if instruction != Instruction::Cancel && has_rules_5(node).await? {
+    let unaccepted = if instruction != Instruction::Cancel {
         UnacceptedTrades::Ids(prepare_counterparty_ids(node, request, counterparty).await?)
-    } else if instruction == Instruction::Release {
-        UnacceptedTrades::Failing(Vec::new())
-    } else if instruction == Instruction::Cancel
-        && let rows = QueuedTrades::find_rows(node, start, is_selected).await?
+    } else if let rows = QueuedTrades::find_rows(node, start, is_selected).await?
         && !rows.is_empty()
     {
         UnacceptedTrades::Rows(rows)
@@ -347,32 +342,12 @@ async fn find_reused_ids(
     let dates = &dates;
     let searches = stream::iter(Vec::from_iter(chunks)).map(|trades| async move {
         let trade_ids: Vec<_> = trades.iter().map(|(_, trade_id, _)| *trade_id).collect();
-        let found = match node.client().find_trade_dates(&trade_ids, dates).await {
-            // A replica of release 0.5.0 does not know the query.
-            Err(ClientError::InvalidRequest(_)) => query_each_trade(node, trade_ids, dates).await,
-            result => result,
-        };
+        let found = node.client().find_trade_dates(&trade_ids, dates).await;
         let reused = (trades.into_iter().zip(found?))
             .filter(|((.., pending_date), dates)| dates.iter().any(|date| date != pending_date));
         Ok(reused.map(|((index, ..), _)| index).collect::<Vec<_>>())
     });
     searches.buffer_unordered(MAX_CONCURRENT_SEARCHES).try_concat().await
-}
-
-/// Gives the result of [`kairn_client::Client::find_trade_dates`], with a query for each id and date.
-async fn query_each_trade(
-    node: &MemberNode,
-    trade_ids: Vec<TradeId>,
-    dates: &[TradeDate],
-) -> Result<Vec<Vec<TradeDate>>, ClientError> {
-    let searches = stream::iter(trade_ids).map(|trade_id| async move {
-        let mut found = Vec::new();
-        for &date in dates {
-            found.extend(node.client().get_trade(date, trade_id).await?.map(|_| date));
-        }
-        Ok(found)
-    });
-    searches.buffered(MAX_CONCURRENT_QUERIES).try_collect().await
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
 use futures::{StreamExt, TryStreamExt, stream};
-use kairn_client::ClientError;
 use kairn_protocol::{
     BatchId, MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus,
     parse_trade_date,
@@ -140,18 +139,9 @@ pub(super) async fn list_retained_dates(
         |books: &Books| (books.settled_batch() != BatchId(0)).then_some(books.checkpoint().date);
     let settled_date = node.read_books(read_date).await;
     let get_window = |TradeDate(day)| day.saturating_sub(day_count)..=day.saturating_add(1);
-    let (ledger_date, TradeDate(floor)) = match node.client().get_network().await {
-        // Release 0.4.0 lacks the query.
-        Err(ClientError::InvalidRequest(_)) => {
-            let date = settled_date.unwrap_or(TradeDate::from_time_ms(state.genesis.time_ms));
-            (date, date)
-        }
-        network => {
-            // Before the member's first statement, only the floor shows the ledger's date.
-            let floor = network?.retention_floor;
-            (settled_date.unwrap_or(TradeDate(floor.0.saturating_add(day_count))), floor)
-        }
-    };
+    let TradeDate(floor) = node.client().get_network().await?.retention_floor;
+    // Before the member's first statement, only the floor shows the ledger's date.
+    let ledger_date = settled_date.unwrap_or(TradeDate(floor.saturating_add(day_count)));
     let window_start = *get_window(ledger_date).start();
     let earlier_days = floor.max(window_start.saturating_sub(MAX_CLOCK_LAG_DAYS))..window_start;
     let pause_days = (ledger_date.0..local_date.0).take(MAX_CLOCK_LAG_DAYS as usize);

@@ -86,7 +86,7 @@ pub struct NodeStatus {
     pub cursor: U128,
     #[serde(default)]
     pub role: NodeRoleView,
-    /// It rises with each start or promotion of an active node, and is 0 before rules 4.
+    /// It rises with each start or promotion of an active node.
     #[serde(default)]
     pub node_epoch: u32,
     /// It is 0 until the network is restored from a backup.
@@ -175,9 +175,8 @@ pub struct Promotion {
 pub struct QueuedPage {
     pub trades: Vec<TradeRequest>,
     pub total_count: u64,
-    /// The indexes in `trades` of those that were submitted with `holds_conflicts=false`. A node
-    /// of release 0.5.0 omits it.
-    pub no_conflict_hold_indexes: Option<Vec<u64>>,
+    /// The indexes in `trades` of those that were submitted with `holds_conflicts=false`.
+    pub no_conflict_hold_indexes: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

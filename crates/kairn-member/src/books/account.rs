@@ -71,7 +71,7 @@ pub(crate) enum AccountChange {
         is_own: bool,
     },
     ConflictHeld(TradeNumber),
-    Rules4Activated,
+    RequestKeysActivated,
     PermissionsReset,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
@@ -88,8 +88,8 @@ pub(crate) struct CommandOrigin {
 /// The fields that format 2 added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AccountExtension {
-    /// Whether commands follow rules 4 or later.
-    pub(super) has_rules_4: bool,
+    /// Whether commands follow rules 4 or later, which also enforce the funding switch.
+    pub(super) has_ledger_request_keys: bool,
     /// The sequence of the command that last set the funding switch.
     pub(super) switch_sequence: u64,
     /// The batches of `authorisations` that the funding policy authorised.
@@ -108,7 +108,7 @@ pub(crate) struct BatchEffects {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Account<E = AccountExtension> {
+pub(crate) struct Account {
     /// `None` before admission.
     pub signing_key: Option<PublicKey>,
     pub is_suspended: bool,
@@ -134,11 +134,11 @@ pub(crate) struct Account<E = AccountExtension> {
     /// A statement describes the account at `FundingClosed`, so its effects apply at that change.
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
-    pub extension: E,
+    pub extension: AccountExtension,
 }
 
 impl Account {
-    pub fn new(has_rules_4: bool) -> Self {
+    pub fn new(has_ledger_request_keys: bool) -> Self {
         Self {
             signing_key: None,
             is_suspended: false,
@@ -154,7 +154,7 @@ impl Account {
             closed_movements_digest: Digest::ZERO,
             movements_digest: None,
             deferred_effects: BTreeMap::new(),
-            extension: AccountExtension { has_rules_4, ..AccountExtension::default() },
+            extension: AccountExtension { has_ledger_request_keys, ..AccountExtension::default() },
         }
     }
 
@@ -172,7 +172,7 @@ impl Account {
                 self.apply_instruction(*trade, Instruction::Hold, true);
                 Arc::make_mut(&mut self.extension.conflict_holds).insert(*trade);
             }
-            AccountChange::Rules4Activated => self.activate_rules_4(),
+            AccountChange::RequestKeysActivated => self.activate_request_keys(),
             AccountChange::PermissionsReset => {
                 self.agreements.values_mut().for_each(|limit| *limit = limit.to_matched());
                 // A sequence of node epoch 0 would mark a stop that the ledger lacks.
@@ -241,7 +241,7 @@ impl Account {
                 self.set_funding_switch(*is_enabled, origin.sequence)
             }
             // A member that was admitted after the activation has no other sign of it.
-            Command::ClaimEpoch { .. } => self.activate_rules_4(),
+            Command::ClaimEpoch { .. } => self.activate_request_keys(),
             Command::RotateKey { new_key } => self.signing_key = Some(*new_key),
             Command::RecoverKey { new_key } => {
                 self.signing_key = Some(*new_key);
@@ -258,15 +258,15 @@ impl Account {
     }
 
     /// The ledger treats every earlier authorisation as automatic.
-    fn activate_rules_4(&mut self) {
-        if !std::mem::replace(&mut self.extension.has_rules_4, true) {
+    fn activate_request_keys(&mut self) {
+        if !std::mem::replace(&mut self.extension.has_ledger_request_keys, true) {
             self.extension.automatic_batches.extend(self.authorisations.keys());
         }
     }
 
     fn set_funding_switch(&mut self, is_enabled: bool, sequence: u64) {
         (self.is_funding_enabled, self.extension.switch_sequence) = (is_enabled, sequence);
-        if !is_enabled && self.extension.has_rules_4 {
+        if !is_enabled && self.extension.has_ledger_request_keys {
             let withdrawn = std::mem::take(&mut self.extension.automatic_batches);
             self.authorisations.retain(|batch_id, _| !withdrawn.contains(batch_id));
         }

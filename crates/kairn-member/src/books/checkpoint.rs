@@ -3,14 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, RULES_4, TradeDate,
-    TradeNumber, decode, encode,
+    AssetId, BatchId, Capability, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Rules,
+    TradeDate, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Backlog, FinishedRequest,
-    account::{Account, AccountExtension},
+    Backlog,
+    account::Account,
     requests::EarlyRequests,
     shortfalls::{BatchCover, ShortageReasons},
     trade_table::MatchState,
@@ -20,7 +20,7 @@ use crate::signers::SignerHistory;
 
 /// The verified part of the books.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Checkpoint<A = AccountExtension, E = CheckpointExtension> {
+pub struct Checkpoint {
     pub(crate) member: MemberId,
     /// The log index of the freeze of `settled_batch`.
     pub(crate) cursor: LogIndex,
@@ -31,15 +31,12 @@ pub struct Checkpoint<A = AccountExtension, E = CheckpointExtension> {
     /// The date of the close of `settled_batch`.
     pub(crate) date: TradeDate,
     pub(crate) backlog: Backlog,
-    /// In format 1, the net cash debits of the batches of `date`.
-    format_1_cash_paid: u64,
+    /// Unused. It keeps the position of a field of format 1.
+    reserved: u64,
     pub(super) shortfalls: Vec<(AssetId, u128)>,
-    pub(super) account: Account<A>,
-    pub(crate) extension: E,
+    pub(super) account: Account,
+    pub(crate) extension: CheckpointExtension,
 }
-
-/// Format 1 ends before the two extensions.
-pub(crate) type Format1Checkpoint = Checkpoint<(), ()>;
 
 /// The fields that format 2 added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -84,9 +81,9 @@ impl Checkpoint {
             signers: SignerHistory::new(genesis),
             date: TradeDate(0),
             backlog: Backlog::default(),
-            format_1_cash_paid: 0,
+            reserved: 0,
             shortfalls: Vec::new(),
-            account: Account::new(genesis.rules_version >= RULES_4),
+            account: Account::new(Rules::new(genesis.rules_version).has(Capability::RequestKeys)),
             extension: CheckpointExtension::default(),
         }
     }
@@ -105,21 +102,5 @@ impl Checkpoint {
                 table.set_match_state(index, state);
             }
         }
-    }
-}
-
-impl Format1Checkpoint {
-    /// `requests` and `policy_holds` were in other files.
-    pub(crate) fn upgrade(
-        self,
-        requests: Vec<FinishedRequest>,
-        policy_holds: BTreeMap<TradeNumber, LogIndex>,
-    ) -> Checkpoint {
-        let mut extension = CheckpointExtension::default();
-        extension.cash_paid.insert(self.date, self.format_1_cash_paid);
-        requests.into_iter().for_each(|it| extension.early_requests.insert_request(0, it));
-        let account_extension =
-            AccountExtension { policy_holds: policy_holds.into(), ..AccountExtension::default() };
-        decode(&encode(&(self, account_extension, extension))).expect("the extensions are last")
     }
 }

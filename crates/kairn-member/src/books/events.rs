@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BatchId, Command, Event, FundingCall, Instruction, LogIndex, Outcome, Principal, RULES_4,
-    Receipt, RecordedCommand, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId,
+    BatchId, Capability, Command, Event, FundingCall, Instruction, LogIndex, Outcome, Principal,
+    Receipt, RecordedCommand, Rules, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId,
     decode_events,
 };
 
@@ -62,7 +62,7 @@ impl Books {
                 observer.inspect(|observer| observer.on_command_recorded(log_index, &recorded));
                 // The recovery key has its own sequences.
                 if recorded.command.signer == Principal::Member(self.checkpoint.member) {
-                    if !self.has_rules_4()
+                    if !self.has_ledger_request_keys()
                         && let Some(request) = FinishedRequest::from_recorded(&recorded)
                     {
                         self.checkpoint.extension.early_requests.insert_request(log_index, request);
@@ -92,9 +92,10 @@ impl Books {
                     .into_iter()
                     .for_each(|it| self.apply_match_change(log_index, it, is_matched));
             }
-            Event::RulesActivated { version } if version >= RULES_4 => {
-                self.add_change(AccountChange::Rules4Activated)?;
-                update.has_epoch_changed = true;
+            Event::RulesActivated { version }
+                if Rules::new(version).has(Capability::RequestKeys) =>
+            {
+                self.add_change(AccountChange::RequestKeysActivated)?;
             }
             Event::EpochBegan(_) => update.has_epoch_changed = true,
             Event::PermissionsReset => {
@@ -117,7 +118,7 @@ impl Books {
             }
             // The checkpoint already holds the outcome of the batches that froze before its cursor.
             Event::Settled(certified) => {
-                self.settled_rules_version = certified.certificate.result.rules_version;
+                self.settled_rules = Rules::new(certified.certificate.result.rules_version);
                 self.last_statement_batch = certified.certificate.result.batch_id;
                 if certified.certificate.result.batch_id > self.checkpoint.settled_batch {
                     self.settle_batch(log_index, *certified, observer, update)?;

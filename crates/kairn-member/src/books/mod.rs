@@ -40,11 +40,10 @@ pub(crate) use amounts::Amounts;
 pub(crate) use backlog::Backlog;
 pub(crate) use carried_record::CarriedRecord;
 pub use checkpoint::Checkpoint;
-pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
     BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    MemberId, RecordedCommand, RequestKey, Rules, TradeDate, TradeNumber,
 };
 pub(crate) use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
@@ -105,7 +104,7 @@ pub struct Books {
     /// The cover of the last informative batch.
     last_cover: Option<Arc<BatchCover>>,
     /// The rules of the last statement in the stream.
-    settled_rules_version: u32,
+    settled_rules: Rules,
     /// The batch of that statement. After a restart, it is lower than the checkpoint's until the stream
     /// repeats that statement.
     last_statement_batch: BatchId,
@@ -171,7 +170,7 @@ impl Books {
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
             last_cover: checkpoint.extension.last_cover.clone(),
-            settled_rules_version: 0,
+            settled_rules: Rules::FIRST,
             last_statement_batch: BatchId(0),
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,

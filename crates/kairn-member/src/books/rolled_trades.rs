@@ -9,7 +9,7 @@ use std::{
 };
 
 use kairn_protocol::{
-    AssetId, BatchId, MemberId, Position, RULES_4, RULES_5, RollReason, Side, TradeNumber,
+    AssetId, BatchId, Capability, MemberId, Position, RollReason, Rules, Side, TradeNumber,
     TradeTerms,
 };
 use rustc_hash::FxHashMap;
@@ -60,7 +60,7 @@ pub struct RolledTrades {
     cover: Option<Arc<BatchCover>>,
     /// The net cash debits of the date of `cover`.
     daily_cash_paid: u64,
-    rules_version: u32,
+    rules: Rules,
     has_batch_shortfall: bool,
     /// They change only with `cover`.
     tried_batches: Vec<TriedBatch>,
@@ -83,7 +83,7 @@ pub struct RolledTradesVersion {
     backlog: Weak<BTreeMap<BatchId, Arc<TradeTable>>>,
     instructions: Weak<Instructions>,
     cover: Weak<BatchCover>,
-    rules_version: u32,
+    rules: Rules,
 }
 
 impl PartialEq for RolledTradesVersion {
@@ -91,7 +91,7 @@ impl PartialEq for RolledTradesVersion {
         self.backlog.ptr_eq(&other.backlog)
             && self.instructions.ptr_eq(&other.instructions)
             && self.cover.ptr_eq(&other.cover)
-            && self.rules_version == other.rules_version
+            && self.rules == other.rules
     }
 }
 
@@ -105,7 +105,7 @@ impl Books {
             instructions: self.account.instructions.clone(),
             daily_cash_paid: cover.as_ref().map_or(0, |it| self.get_daily_cash_paid(it.date)),
             cover,
-            rules_version: self.settled_rules_version,
+            rules: self.settled_rules,
             has_batch_shortfall: !self.shortfalls().is_empty(),
             tried_batches: self.checkpoint.extension.tried_batches.clone(),
         }
@@ -179,7 +179,7 @@ impl RolledTrades {
             backlog: self.backlog.downgrade_tables(),
             instructions: Arc::downgrade(&self.instructions),
             cover: self.cover.as_ref().map_or_else(Weak::new, Arc::downgrade),
-            rules_version: self.rules_version,
+            rules: self.rules,
         }
     }
 
@@ -245,7 +245,7 @@ impl RolledTrades {
         known_blocked: BTreeSet<AssetId>,
     ) -> CurrentShortfalls {
         let Comparison { cover, cash_cap, ref batch_ids, has_batch_shortfall, .. } = comparison;
-        let mut has_tried_trades = self.rules_version < RULES_4;
+        let mut has_tried_trades = !self.rules.has(Capability::CarriedBacklog);
         let mut instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
         for (table, index) in self.iter_counted(conditions, batch_ids, RollReason::is_own_shortage)
         {
@@ -262,10 +262,11 @@ impl RolledTrades {
         let compute_own = |blocked_instruments: BTreeSet<_>| {
             let net = sum_positions(&instruments, &blocked_instruments);
             let (amounts, reasons) = cover.compute_shortfalls(cash_cap, &net);
-            let reasons = reasons.filter(|_| self.rules_version >= RULES_4 && !amounts.is_empty());
+            let reasons = reasons
+                .filter(|_| self.rules.has(Capability::CarriedBacklog) && !amounts.is_empty());
             CurrentShortfalls { amounts, blocked_instruments, reasons }
         };
-        if self.rules_version >= RULES_5
+        if self.rules.has(Capability::BacklogSetSearch)
             && conditions.is_readmission_enabled
             && cover.is_authorised()
         {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{CertifiedStatement, LogIndex, RULES_4, TradeDate};
+use kairn_protocol::{Capability, CertifiedStatement, LogIndex, Rules, TradeDate};
 
 use super::{
     Books, BooksError, BooksUpdate, StatementRecord,
@@ -67,12 +67,15 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        let (cover, is_rules_4) = (Arc::new(verified.cover), result.rules_version >= RULES_4);
+        let (cover, is_backlog_carried) = (
+            Arc::new(verified.cover),
+            Rules::new(result.rules_version).has(Capability::CarriedBacklog),
+        );
         let has_backlog = cover.has_backlog;
-        let has_new_uncovered =
-            is_rules_4 && verified.outcomes.new_rolled.iter().any(|it| it.1.is_own_shortage());
+        let has_new_uncovered = is_backlog_carried
+            && verified.outcomes.new_rolled.iter().any(|it| it.1.is_own_shortage());
         if verified.shortfalls.is_some() || cover.is_informative() || has_new_uncovered {
-            if is_rules_4 {
+            if is_backlog_carried {
                 self.update_tried_batches(&cover);
             }
             self.last_cover = Some(cover);

@@ -3,8 +3,8 @@
 use std::{iter::Peekable, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, BatchId, CertifiedStatement, Digest, Position, RULES_4, RollReason, Statement,
-    TradeDate, TradeNumber,
+    AssetId, BatchId, Capability, CertifiedStatement, Digest, Position, RollReason, Rules,
+    Statement, TradeDate, TradeNumber,
 };
 
 use super::{
@@ -130,7 +130,8 @@ impl Books {
         verify_account(&account, batch, &statement, &nets)?;
         self.verify_instructions(&account, &statement, &outcomes)?;
         self.verify_matches(batch, &outcomes)?;
-        if result.rules_version >= RULES_4 && statement.extension.backlog != backlog_nets.summary {
+        let is_backlog_carried = Rules::new(result.rules_version).has(Capability::CarriedBacklog);
+        if is_backlog_carried && statement.extension.backlog != backlog_nets.summary {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
         // A batch that froze before the previous one settled says nothing about its rolled trades.
@@ -138,7 +139,7 @@ impl Books {
         let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
         let date = TradeDate::from_time_ms(result.close_time_ms);
         let cover = BatchCover::new(&account, (batch_id, date), Some(batch), nets.clone());
-        let shortfalls = if result.rules_version >= RULES_4 {
+        let shortfalls = if is_backlog_carried {
             let uncarried = self.net_uncarried_uncovered(batch, &changes, &outcomes, &account);
             let uncovered = backlog_nets.uncovered.add_totals(1, &uncarried).positions;
             (is_informative || uncovered.is_empty())

@@ -67,9 +67,9 @@ impl Books {
         calls.rfind(|it| !it.is_open || is_automatic(it.call.batch_id)).map(|it| it.call.batch_id)
     }
 
-    /// Returns whether commands follow rules 4 or later at [`Self::cursor`].
-    pub(crate) fn has_rules_4(&self) -> bool {
-        self.account.extension.has_rules_4
+    /// Returns whether the ledger enforces request keys at [`Self::cursor`].
+    pub(crate) fn has_ledger_request_keys(&self) -> bool {
+        self.account.extension.has_ledger_request_keys
     }
 
     /// Returns the first request with the idempotency key of `key` from before rules 4.

@@ -95,10 +95,7 @@ impl EarlyStop {
         let (role, mut keys) = (context.role.get_state(), Vec::new());
         for stop_id in stop_ids.iter().filter(|_| role.check_active().is_ok()) {
             let key = create_stop_key(*stop_id, &STOP_COMMAND);
-            // Earlier rules record no request key.
-            if !role.has_rules_4() {
-                context.funding_switch.add_local_stop(context).await?;
-            } else if retry_query(|| context.client.get_request(key.key)).await?.is_none() {
+            if retry_query(|| context.client.get_request(key.key)).await?.is_none() {
                 context.funding_switch.add_local_stop(context).await?;
                 keys.push(key);
             }
@@ -153,7 +150,7 @@ async fn store_discarded_stops(
 }
 
 /// Has the ledger record the key of each discarded stop, so that an old copy of its file has no effect.
-/// It needs rules 4, and keeps the ids if the node is not active.
+/// It keeps the ids if the node is not active.
 pub(crate) async fn invalidate_discarded_stops(context: &Context) -> Result<(), MemberError> {
     let stop_ids = context.disk.run(|disk| read_stop_ids(disk, &get_discarded_stop_file())).await?;
     if stop_ids.is_empty() {

@@ -12,7 +12,7 @@ use super::{
     own_record::{block_trusted_trades, convert_agreements, repeat_own_records},
     policy::is_date_confirmed,
 };
-use crate::{CallState, MemberError, context::Context, early_rules::revoke_standing_caps};
+use crate::{CallState, MemberError, context::Context};
 
 struct Answer {
     call_digest: Digest,
@@ -43,23 +43,14 @@ impl Funder {
         let context = self.context.clone();
         let has_limit = self.rule.is_some() || self.policy.batch_cash_limit.is_some();
         let mut resubmitted = BTreeSet::new();
-        // The API refuses new ones.
-        let mut may_have_caps = self.policy.requires_own_record;
         loop {
             // Earlier calls have mostly closed, and another process may have answered them.
             context.wait_until_acting().await;
-            if may_have_caps && !context.role.get_state().has_rules_4() {
-                may_have_caps = !revoke_standing_caps(&context).await?;
-            }
-            if self.policy.requires_own_record && context.role.get_state().has_rules_4() {
+            if self.policy.requires_own_record {
                 // A batch can settle without an automatic answer, so this does not wait for a call.
                 convert_agreements(&context).await?;
                 block_trusted_trades(&context, None).await?;
                 resubmitted = repeat_own_records(&context, &resubmitted).await?;
-            } else if self.policy.requires_own_record
-                && !(has_limit && context.is_funding_enabled())
-            {
-                block_trusted_trades(&context, None).await?;
             }
             if has_limit && context.is_funding_enabled() {
                 self.answer_calls().await?;

@@ -10,4 +10,4 @@ pub(crate) use early_stop::{EarlyStop, invalidate_discarded_stops, send_early_st
 pub(crate) use funder::Funder;
 pub(crate) use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
-pub(crate) use switch::{FundingSwitch, get_stop_file};
+pub(crate) use switch::FundingSwitch;

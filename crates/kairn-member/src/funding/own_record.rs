@@ -7,9 +7,7 @@ use kairn_protocol::{
     limits::MAX_COMMAND_ITEMS,
 };
 
-use crate::{
-    BookedTrade, Books, MemberError, NewTrade, context::Context, early_rules::hold_trades,
-};
+use crate::{BookedTrade, Books, MemberError, NewTrade, context::Context};
 
 /// Changes each trusted agreement to a matched one with the same limit.
 pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberError> {
@@ -32,31 +30,20 @@ pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberEr
     Ok(())
 }
 
-/// Keeps the trades that were accepted on trust, and lack an own record, from settling: all of them under
-/// rules 4, and before that those of the frozen batches. Returns whether every command applied, so that
-/// `batch_id` may be authorised.
+/// Keeps the trades that were accepted on trust, and lack an own record, from settling. Returns whether
+/// every command applied, so that `batch_id` may be authorised.
 pub(crate) async fn block_trusted_trades(
     context: &Context,
     batch_id: Option<BatchId>,
 ) -> Result<bool, MemberError> {
-    let has_rules_4 = context.role.get_state().has_rules_4();
     let trades = context.read_books(move |books| {
         let calls = books.list_calls();
         // After a rewind the books no longer know the batch, and so none of its trades.
         let is_known =
             batch_id.is_none_or(|id| calls.iter().any(|state| state.call.batch_id == id));
-        let last_open_batch = calls.iter().rfind(|state| state.is_open).map(|it| it.call.batch_id);
-        let is_due = |trade: &TradeNumber| {
-            has_rules_4
-                || (Some(trade.batch_id()) <= last_open_batch
-                    && !books.get_instructions(*trade).own.is_held)
-        };
-        is_known.then(|| books.iter_trusted_without_record().filter(is_due).collect::<Vec<_>>())
+        is_known.then(|| books.iter_trusted_without_record().collect::<Vec<_>>())
     });
     let Some(trades) = trades.await else { return Ok(false) };
-    if !has_rules_4 {
-        return hold_trades(context, trades).await;
-    }
     for trades in trades.chunks(MAX_COMMAND_ITEMS) {
         let command = Command::RequireMatch { trades: trades.to_vec() };
         if !context.send_policy_command(command, None).await? {

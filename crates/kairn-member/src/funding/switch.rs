@@ -17,7 +17,7 @@ use crate::{
     request_order::{Change, Position, RequestStart},
 };
 
-pub(crate) fn get_stop_file() -> ValueFile {
+fn get_stop_file() -> ValueFile {
     ValueFile::new("funding-stop", b"KAIRNMFL")
 }
 
@@ -167,8 +167,8 @@ impl FundingSwitch {
                 let (progress, epoch) =
                     (*context.progress.borrow(), context.role.get_state().epoch);
                 let is_early = NodeEpoch::from_sequence(progress.switch_sequence) == NodeEpoch(0);
-                let is_missing = self.has_local_stop(&progress)
-                    || (!progress.is_funding_enabled && is_early && epoch > NodeEpoch(0));
+                let is_missing =
+                    self.has_local_stop(&progress) || (!progress.is_funding_enabled && is_early);
                 is_missing && sent_epoch < Some(epoch) && context.is_acting()
             };
             tokio::select! {

@@ -1,4 +1,4 @@
-//! Sends rows ahead of their queue, in groups that add no trade. It needs rules 5.
+//! Sends rows ahead of their queue, in groups that add no trade.
 //!
 //! The network takes such a group without room in the ledger or on the disks, and rejects a row that
 //! would be new. A row moves to it, so the outbox still has one copy of each row. A row that is signed

@@ -55,14 +55,14 @@ impl AnswerTracker {
             Outcome::Applied(Receipt::Trades(acks)) => Some(acks.iter()),
             _ => None,
         };
-        // Before rules 4, a flagged row is signed without its flag.
-        let has_rules_4 = NodeEpoch::from_sequence(command.sequence) > NodeEpoch(0);
-        let is_unflagged = !parts.holds_conflicts && has_rules_4;
+        // Before rules 4, which began node epochs, a flagged row was signed without its flag.
+        let has_node_epoch = NodeEpoch::from_sequence(command.sequence) > NodeEpoch(0);
+        let is_unflagged = !parts.holds_conflicts && has_node_epoch;
         for trade in unpack_trades(group) {
             let (key, ack) = (compute_row_key(&trade), acks.as_mut().and_then(Iterator::next));
             let is_conflict = ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTerms));
             if let Some(TradeAck::Accepted(_) | TradeAck::Duplicate(_)) = ack
-                && has_rules_4
+                && has_node_epoch
                 && let Some(is_accepted) = self.trimmed_repeats.get_mut(&key)
             {
                 (*is_accepted, self.has_new_answers) = (true, true);
@@ -109,4 +109,27 @@ fn compute_trimmed_key(trade: &NewTrade) -> Option<RowKey> {
 fn compute_row_key(trade: &NewTrade) -> RowKey {
     let (key, terms) = (trade.trade_id.compute_key(), &trade.terms);
     (key.hash_terms(terms), key.0 as u16, trade.trade_date, terms.counterparty, terms.side)
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{NodeEpoch, TradeId};
+
+    use super::*;
+    use crate::{
+        node_fixture::{BUYER, create_trades},
+        outbox::queue::pack_trades,
+    };
+
+    #[test]
+    fn padded_row_from_before_rules_4_is_dropped_once_its_trimmed_id_is_accepted() {
+        let trimmed = create_trades(BUYER, 0..1)[0];
+        let padded = NewTrade { trade_id: TradeId::new(b"TRADE-0 ").unwrap(), ..trimmed };
+        let (mut tracker, group) = (AnswerTracker::default(), pack_trades(&[padded]));
+        tracker.track_group(&group);
+        assert_eq!(tracker.filter_answered(&group, false, 1), None);
+        *tracker.trimmed_repeats.get_mut(&compute_row_key(&trimmed)).unwrap() = true;
+        assert_eq!(tracker.filter_answered(&group, false, 1), Some(Vec::new()));
+        assert_eq!(tracker.filter_answered(&group, false, NodeEpoch(1).claim_sequence()), None);
+    }
 }

@@ -37,8 +37,7 @@ pub(crate) struct CommandRequest {
     pub payload: Bytes,
     /// Requests with equal keys share one command while it has no outcome.
     pub key: Option<RequestKey>,
-    /// A sequence from [`super::OutboxState::reserve_fence`]. The command is then never signed with
-    /// another.
+    /// If it is set, the command is never signed with another sequence.
     pub sequence: Option<u64>,
     /// Held until the command has an outcome, also if its caller stops waiting.
     pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
@@ -57,17 +56,13 @@ pub(crate) struct Precondition {
 }
 
 impl CommandRequest {
-    pub fn new(command: &Command, key: Option<RequestKey>) -> Result<Self, Rejection> {
-        Self::in_epoch(command, key, None)
-    }
-
     /// See [`SignedCommand::encode_payload_in_epoch`].
-    pub fn in_epoch(
+    pub fn new(
         command: &Command,
         key: Option<RequestKey>,
-        history_epoch: Option<HistoryEpochId>,
+        history_epoch: HistoryEpochId,
     ) -> Result<Self, Rejection> {
-        let payload = SignedCommand::encode_payload_in_epoch(command, key, history_epoch);
+        let payload = SignedCommand::encode_payload_in_epoch(command, key, Some(history_epoch));
         if payload.len() > MAX_COMMAND_BYTES {
             return Err(Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")));
         }
@@ -111,15 +106,16 @@ impl Route {
         self,
         group: TradeGroup,
         holds_conflicts: bool,
-        history_epoch: Option<HistoryEpochId>,
+        history_epoch: HistoryEpochId,
     ) -> Bytes {
-        match history_epoch {
-            Some(id) if self == Self::Ahead => {
-                SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, id)
-            }
-            _ => {
-                SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, history_epoch)
-            }
+        if self == Self::Ahead {
+            SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, history_epoch)
+        } else {
+            SignedCommand::encode_trade_payload_in_epoch(
+                group,
+                holds_conflicts,
+                Some(history_epoch),
+            )
         }
     }
 }

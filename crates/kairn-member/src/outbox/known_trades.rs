@@ -10,9 +10,7 @@ mod matches;
 use std::{sync::Arc, time::Duration};
 
 use kairn_client::SubmitDelay;
-use kairn_protocol::{
-    Command, Instruction, RULES_5, Refusal, TradeNumber, limits::MAX_COMMAND_ITEMS,
-};
+use kairn_protocol::{Command, Instruction, Refusal, TradeNumber, limits::MAX_COMMAND_ITEMS};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
     sync::oneshot,
@@ -27,8 +25,7 @@ use super::{
     queue::unpack_trades,
 };
 use crate::{
-    BookedTrade, Books, MemberError, PendingTrade, context::Context, continuity::wait_for_network,
-    request_order::TradeSubject,
+    BookedTrade, Books, MemberError, PendingTrade, context::Context, request_order::TradeSubject,
 };
 
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
@@ -61,7 +58,7 @@ async fn handle_refused_rows(context: &Context) -> Result<(), MemberError> {
         else {
             continue;
         };
-        if !context.is_acting() || !context.role.get_state().has_rules_4() {
+        if !context.is_acting() {
             continue;
         }
         let start_time = Instant::now();
@@ -75,17 +72,12 @@ async fn handle_refused_rows(context: &Context) -> Result<(), MemberError> {
         if refusal == Refusal::PendingQuota {
             hold_conflicts(context, &conflicts).await;
         }
-        // Earlier rules refuse these rows too.
-        if wait_for_network(&context.client).await?.is_some_and(|it| it.rules_version >= RULES_5) {
-            // A full batch moves no row to a lane by itself, because it ends with the next close.
-            if refusal == Refusal::BatchFull && !conflicts.is_empty() {
-                context.outbox.update(OutboxState::split_main_groups);
-            }
-            let scope = if refusal == Refusal::DiskFull { RowScope::All } else { RowScope::Lanes };
-            send_ahead(context, Arc::new(trades.into_keys().collect()), scope).await;
-        } else if refusal != Refusal::PendingQuota {
-            hold_conflicts(context, &conflicts).await;
+        // A full batch moves no row to a lane by itself, because it ends with the next close.
+        if refusal == Refusal::BatchFull && !conflicts.is_empty() {
+            context.outbox.update(OutboxState::split_main_groups);
         }
+        let scope = if refusal == Refusal::DiskFull { RowScope::All } else { RowScope::Lanes };
+        send_ahead(context, Arc::new(trades.into_keys().collect()), scope).await;
     }
 }
 
@@ -140,7 +132,7 @@ fn list_conflicts(rows: &[RowId], trades: &KnownTrades) -> Vec<(RowId, TradeNumb
 
 fn create_hold_request(context: &Context, trades: Vec<TradeNumber>) -> CommandRequest {
     let command = Command::Instruct { instruction: Instruction::Hold, trades };
-    let request = CommandRequest::in_epoch(&command, None, Some(context.history_epoch));
+    let request = CommandRequest::new(&command, None, context.history_epoch);
     request.expect("trades has at most MAX_COMMAND_ITEMS")
 }
 
@@ -164,7 +156,6 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) -
             // Under a later sequence, the hold could undo a release that follows the row's answer.
             let sequence = state.sequences.take_next();
             state.push_request(create_hold_request(context, trades).with_sequence(sequence), reply);
-            state.fence_displaced_groups();
         });
         // After a failure, the next search finds the trades again.
         is_applied &= matches!(receiver.await, Ok(Ok(_)));

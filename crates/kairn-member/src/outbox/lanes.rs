@@ -58,9 +58,7 @@ impl OutboxState {
     pub(super) fn handle_refusal(&mut self, sequence: u64) {
         let is_sent =
             |open: &&mut OpenCommand| open.needs_room() && open.attempt() == Attempt::Sending;
-        // Earlier rules have one quota for all counterparties.
-        let open = self.open.get_mut(&sequence).filter(is_sent).filter(|_| self.role.has_rules_4());
-        let Some(open) = open else { return };
+        let Some(open) = self.open.get_mut(&sequence).filter(is_sent) else { return };
         open.is_refused = true;
         self.conflict_fence_count = 0;
         if open.trade_count == 1 && matches!(open.route, Route::Lane(_)) {
@@ -82,7 +80,7 @@ impl OutboxState {
     pub(super) fn fence_displaced_groups(&mut self) {
         let is_displaced =
             |open: &OpenCommand| open.route == Route::Main && open.attempt() == Attempt::Displaced;
-        if self.role.has_rules_4() && self.open.values().any(is_displaced) {
+        if self.open.values().any(is_displaced) {
             self.start_fence();
         }
     }
@@ -95,8 +93,7 @@ impl OutboxState {
         for group in self.open.values_mut().filter(|open| open.needs_room()) {
             group.set_attempt(Attempt::Suspended, &mut self.effects);
         }
-        let request =
-            CommandRequest::in_epoch(&Command::Fence, None, Some(self.signer.history_epoch));
+        let request = CommandRequest::new(&Command::Fence, None, self.signer.history_epoch);
         let (reply, _reply) = oneshot::channel();
         let ahead_subjects = self.fence.take().map(|it| it.ahead_subjects).unwrap_or_default();
         self.fence =

@@ -36,7 +36,7 @@ mod variants;
 mod window;
 
 pub(crate) use ahead::withdraw_rows;
-pub(crate) use command::{CommandRequest, Precondition, Signer};
+pub(crate) use command::{CommandRequest, Signer};
 pub(crate) use expired_conflicts::wait_for_expired_holds;
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};

@@ -76,7 +76,6 @@ pub(crate) struct RecoveredOutbox {
     /// By id, each with the index of its last record.
     pub(super) chunks: BTreeMap<u64, (u64, StoredChunk)>,
     pub(super) commands: BTreeMap<u64, RecoveredCommand>,
-    pub format_1_requests: Vec<FinishedRequest>,
     pub highest_sequence: u64,
     pub(super) confirmed_sequence: u64,
 }
@@ -86,13 +85,12 @@ impl RecoveredOutbox {
         let directory = disk.resolve("outbox");
         let log = Log::open(&disk.environment, &directory, LogOptions::SMALL)?;
         let mut unread = log.get_range();
-        let (chunks, commands, format_1_requests) = Default::default();
+        let (chunks, commands) = Default::default();
         let mut recovered = Self {
             durable_end: DurableEnd::load(disk, unread.end)?,
             log,
             chunks,
             commands,
-            format_1_requests,
             highest_sequence: 0,
             confirmed_sequence: 0,
         };
@@ -130,16 +128,13 @@ impl RecoveredOutbox {
                     );
                 }
             }
-            Record::Completed { id, batch_id, request } => {
-                match self.commands.get_mut(&id) {
-                    Some(group) if batch_id.is_some() => {
-                        group.batch_id = batch_id;
-                        group.stored.command.payload = Default::default();
-                    }
-                    _ => drop(self.commands.remove(&id)),
+            Record::Completed { id, batch_id, .. } => match self.commands.get_mut(&id) {
+                Some(group) if batch_id.is_some() => {
+                    group.batch_id = batch_id;
+                    group.stored.command.payload = Default::default();
                 }
-                self.format_1_requests.extend(request);
-            }
+                _ => drop(self.commands.remove(&id)),
+            },
             Record::Queued(chunk) if chunk.trade_count == 0 => drop(self.chunks.remove(&chunk.id)),
             Record::Queued(chunk) => drop(self.chunks.insert(chunk.id, (record_index, chunk))),
             Record::Requeued { chunk, priority } => {
@@ -152,8 +147,8 @@ impl RecoveredOutbox {
             Record::Confirmed(sequence) => {
                 self.confirmed_sequence = self.confirmed_sequence.max(sequence)
             }
-            Record::RecordedRequest(request) => self.format_1_requests.push(request),
-            Record::Requests(requests) => self.format_1_requests = requests,
+            // Release 0.6.0 has moved these into the checkpoint.
+            Record::RecordedRequest(_) | Record::Requests(_) => {}
         }
     }
 }

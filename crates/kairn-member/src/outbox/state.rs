@@ -39,9 +39,6 @@ use crate::{
     role::RoleState,
 };
 
-/// A client sends at most one window past its oldest unanswered command, so no process comes near
-/// this distance from its highest applied sequence.
-const MAX_UNAPPLIED_SEQUENCES: u64 = 1 << 12;
 /// With this many commands without an outcome, the back office's next one is refused.
 const MAX_OPEN_COMMANDS: usize = 4096;
 
@@ -164,13 +161,6 @@ impl OutboxState {
         self.queue.store_chunks(&mut self.records);
     }
 
-    /// Returns the first of two sequences above all that an earlier process can have sent.
-    pub fn reserve_fence(&mut self) -> u64 {
-        let sequence = self.sequences.peek_next() + MAX_UNAPPLIED_SEQUENCES;
-        self.sequences.skip_to(sequence + 2);
-        sequence
-    }
-
     /// Returns a receiver that closes once the books hold every command that has an outcome now, other
     /// than a trade group that holds nothing.
     pub fn create_books_barrier(&mut self) -> oneshot::Receiver<()> {
@@ -245,12 +235,8 @@ impl OutboxState {
         route: Route,
         is_partial: bool,
     ) {
-        let has_rules_4 = self.role.has_rules_4();
-        let payload = route.encode_payload(
-            stored.group,
-            stored.holds_conflicts && has_rules_4,
-            has_rules_4.then_some(self.signer.history_epoch),
-        );
+        let payload =
+            route.encode_payload(stored.group, stored.holds_conflicts, self.signer.history_epoch);
         let mut open = self.create_command(payload, None);
         (open.trade_count, open.holds_conflicts) = (stored.trade_count, stored.holds_conflicts);
         (open.route, open.is_partial, open.send_time) = (route, is_partial, Some(Instant::now()));
@@ -283,10 +269,7 @@ impl OutboxState {
         (open.stored.request_key, open.replies) = (key, vec![reply]);
         (open.has_fixed_sequence, open.back_office_guard) = (sequence.is_some(), back_office_guard);
         self.send_command(open);
-        // A fence would invalidate the second sequence of `reserve_fence`.
-        if sequence.is_none() {
-            self.fence_displaced_groups();
-        }
+        self.fence_displaced_groups();
     }
 
     /// The caller must sign the command if this succeeds.

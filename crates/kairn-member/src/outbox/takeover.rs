@@ -255,7 +255,7 @@ impl OutboxState {
             command.payload = open.route.encode_payload(
                 pack_trades(&trades),
                 parts.holds_conflicts,
-                parts.history_epoch,
+                parts.history_epoch.unwrap_or(self.signer.history_epoch),
             );
             (command.signature, open.trade_count) = (Signature([0; 64]), trades.len());
             open.record_index = Some(records.append(Record::Signed(open.stored.clone())));

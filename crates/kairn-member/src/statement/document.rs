@@ -18,7 +18,7 @@ use serde::{
 use serde_json::{Map, Value, json};
 
 use super::{
-    VerificationError, VerificationReport, format_1,
+    VerificationError, VerificationReport, legacy,
     proof::{FORMAT_VERSION, ProofBatch},
     verify::{Verifier, decode_hex, require},
 };
@@ -64,7 +64,7 @@ pub fn verify_statement_file(
     })?;
     check_network(&document.summary.network_id, genesis)?;
     let verifier = match (document.summary.format_version, reader.verifier) {
-        (1, None) => format_1::replay_proof(&document.summary, &reader.format_1_pending, genesis)?,
+        (1, None) => legacy::replay_proof(&document.summary, &reader.format_1_pending, genesis)?,
         (FORMAT_VERSION, Some(verifier)) => verifier,
         (1 | FORMAT_VERSION, _) => return Err(VerificationError::Mismatch("batch ids")),
         (version, _) => return Err(VerificationError::UnsupportedVersion(version)),

@@ -114,7 +114,7 @@ fn is_refinement(listed: RollReason, current: RollReason) -> bool {
 #[test]
 fn books_match_the_ledger_through_rewinds_and_restarts() {
     let mut all_outcomes = Vec::new();
-    for (seed, rules_version) in (0..40).flat_map(|seed| [(seed, 3), (seed, RULES_4)]) {
+    for (seed, rules_version) in (0..40).flat_map(|seed| [(seed, 3), (seed, 4)]) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let max_retry_trades = if seed % 2 == 0 { 5 } else { 1000 };
         let parameters = Parameters { max_retry_trades, ..Parameters::default() };
@@ -152,7 +152,8 @@ fn books_match_the_ledger_through_rewinds_and_restarts() {
                 match (outcome, roll_reason) {
                     (TradeOutcome::Rolled(listed), Some(current)) => assert!(
                         listed == current
-                            || (rules_version >= RULES_4 && is_refinement(listed, current)),
+                            || (Rules::new(rules_version).has(Capability::CarriedBacklog)
+                                && is_refinement(listed, current)),
                         "seed {seed}: trade {number} rolled for {listed:?}, and shows {current:?}"
                     ),
                     (TradeOutcome::Settled | TradeOutcome::Cancelled, None) => {}

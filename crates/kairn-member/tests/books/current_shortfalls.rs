@@ -155,7 +155,7 @@ fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() 
     let (mut change_count, mut deposit_count) = (0, 0);
     for seed in 0..150 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let rules_version = [3, RULES_4, RULES_VERSION][seed as usize % 3];
+        let rules_version = [3, 4, RULES_VERSION][seed as usize % 3];
         let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
         let (mut network, trades) =
             generate_dealer_history(rules_version, &counterparties, &mut rng);
@@ -198,7 +198,7 @@ fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
     let (mut model_count, mut chain_count) = (0, 0);
     for seed in 0..80 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let rules_version = [3, RULES_4, RULES_VERSION, RULES_VERSION][seed as usize % 4];
+        let rules_version = [3, 4, RULES_VERSION, RULES_VERSION][seed as usize % 4];
         // The model needs funded counterparties, and an authorisation of every batch.
         let has_model = seed % 8 < 4;
         let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
@@ -413,7 +413,7 @@ fn check_shortfall_between_exclusions(mut network: Network, depth: usize, first_
 #[test]
 fn overlapping_batches_keep_the_shortfall_between_two_exclusions() {
     for (rules_version, has_earlier_trade) in
-        [(RULES_4, false), (RULES_VERSION, false), (RULES_VERSION, true)]
+        [(4, false), (RULES_VERSION, false), (RULES_VERSION, true)]
     {
         let parameters = Parameters { is_readmission_enabled: false, ..Parameters::default() };
         let mut network = Network::with_rules(rules_version, parameters);
@@ -470,7 +470,7 @@ fn batch_without_the_backlog_keeps_a_covered_chain() {
 #[test]
 fn deposit_before_a_batch_without_the_backlog_shows_no_covered_chain() {
     for (rules_version, is_readmission_enabled) in
-        [(RULES_4, true), (RULES_VERSION, true), (RULES_VERSION, false)]
+        [(4, true), (RULES_VERSION, true), (RULES_VERSION, false)]
     {
         let parameters = Parameters { is_readmission_enabled, ..Parameters::default() };
         let mut network = Network::with_rules(rules_version, parameters);

@@ -71,11 +71,11 @@ fn apply_rules_4_command(network: &mut Network, trades: &Trades, rng: &mut ChaCh
 }
 
 fn activate_rules_4(network: &mut Network) {
-    let report = Command::ReportRules { version: RULES_4 };
+    let report = Command::ReportRules { version: 4 };
     (1..=3).for_each(|id| network.execute_unsigned(Principal::Replica(ReplicaId(id)), &report));
     iter_members().for_each(|member| _ = network.execute(member, &report));
     let first_batch = network.ledger.admission().pipeline().collecting_batch();
-    let activation = Command::ActivateRules { version: RULES_4, first_batch };
+    let activation = Command::ActivateRules { version: 4, first_batch };
     network.execute_unsigned(Principal::Operator, &activation);
 }
 

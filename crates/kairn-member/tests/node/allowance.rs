@@ -24,14 +24,14 @@ struct DelayFixture {
 }
 
 impl DelayFixture {
-    async fn start(rules_version: u32, limit: AgreementLimit, burst_count: u64) -> Self {
+    async fn start(limit: AgreementLimit, burst_count: u64) -> Self {
         let parameters = Parameters {
             max_batch_trades: MAX_BATCH_TRADES as u32,
             batch_interval_ms: 30_000,
             funding_timeout_ms: 10_000,
             ..create_parameters()
         };
-        let mut fixture = Fixture::start_with_rules(1, parameters, rules_version).await;
+        let mut fixture = Fixture::start(1, parameters).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         let command = Command::SetAgreements(vec![Agreement { submitter: SELLER, limit }]);
         buyer.execute_command(command, None).await.unwrap();
@@ -63,9 +63,8 @@ fn create_conflicting_row() -> NewTrade {
 #[tokio::test(start_paused = true)]
 async fn delayed_conflicting_row_holds_its_trade_until_a_release() {
     // With 600 earlier rows in flight, the conflicting row is not signed yet.
-    for (rules_version, earlier_count) in [(RULES_4, 0), (RULES_VERSION, 0), (RULES_VERSION, 600)] {
-        let delay =
-            DelayFixture::start(rules_version, AgreementLimit::Unlimited, BURST_COUNT).await;
+    for earlier_count in [0, 600] {
+        let delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
         let DelayFixture { buyer, trade, .. } = &delay;
         let earlier_rows = create_trades(BUYER, 2000..2000 + earlier_count);
         let earlier = buyer.submit_trades(earlier_rows).await.unwrap();
@@ -86,8 +85,7 @@ async fn delayed_conflicting_row_holds_its_trade_until_a_release() {
 
 #[tokio::test(start_paused = true)]
 async fn delayed_conflicting_row_holds_its_trade_after_a_restart() {
-    let mut delay =
-        DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+    let mut delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
     delay.buyer.submit_trades(vec![create_conflicting_row()]).await.unwrap();
     delay.fixture.set_isolated(BUYER, true);
     assert_eq!(delay.buyer.list_queued_trades().await.unwrap().len(), 1);
@@ -105,8 +103,7 @@ async fn delayed_row_holds_nothing_without_a_conflict_or_without_the_flag() {
     for (row, holds_conflicts) in
         [(matching_row, true), (row_of_own_trade, true), (create_conflicting_row(), false)]
     {
-        let delay =
-            DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+        let delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
         delay.buyer.submit_trades_with_flag(&[row], Some(holds_conflicts)).await.unwrap();
         delay.close_funding().await;
         assert_eq!(delay.buyer.get_outbox_status().trade_count, 1);
@@ -117,8 +114,7 @@ async fn delayed_row_holds_nothing_without_a_conflict_or_without_the_flag() {
 #[tokio::test(start_paused = true)]
 async fn delayed_row_with_an_invalid_quantity_or_amount_holds_nothing() {
     for (quantity, amount) in [(1, 0), (0, 10), (1, 1 << 63)] {
-        let delay =
-            DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+        let delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
         let mut row = create_conflicting_row();
         (row.terms.quantity, row.terms.amount) = (quantity, amount);
         delay.buyer.submit_trades(vec![row]).await.unwrap();
@@ -128,7 +124,7 @@ async fn delayed_row_with_an_invalid_quantity_or_amount_holds_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn hold_for_a_delayed_row_reports_no_quota() {
-    let delay = DelayFixture::start(RULES_VERSION, AgreementLimit::Unlimited, BURST_COUNT).await;
+    let delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
     delay.buyer.submit_trades(vec![create_conflicting_row()]).await.unwrap();
     for _ in 0..OBSERVATION_TIME.as_millis() {
         let reason = delay.buyer.get_outbox_status().delay;
@@ -204,8 +200,7 @@ async fn lane_after_a_full_batch_reports_no_pending_quota() {
 
 /// Returns whether a trade rolls although the buyer matches it while its funding is open.
 async fn check_matched_trade_rolls(burst_count: u64) -> bool {
-    let delay =
-        DelayFixture::start(RULES_VERSION, AgreementLimit::MatchedUnlimited, burst_count).await;
+    let delay = DelayFixture::start(AgreementLimit::MatchedUnlimited, burst_count).await;
     delay.buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
     delay.close_funding().await
 }

@@ -2,10 +2,9 @@
 
 use std::{fs, path::PathBuf};
 
-use kairn_member::{Movement, VerificationError::Mismatch, api::types::*, verify_daily_statement};
+use kairn_member::{VerificationError::Mismatch, api::types::*, verify_daily_statement};
 use kairn_platform::Environment;
-use kairn_protocol::{CertifiedStatement, Command, DAY_MS, TradeDate};
-use kairn_storage::{Format, read_value, write_value};
+use kairn_protocol::{Command, DAY_MS, TradeDate};
 
 use crate::{process_fixture::*, request_order::create_request};
 
@@ -191,42 +190,4 @@ async fn removed_date_is_told_from_a_date_without_batches() {
     for date in ["2020-01-01".to_owned(), get_date(2), get_date(4)] {
         assert_eq!(get_error_code(api.get_statement(&date).await), "not_found", "{date}");
     }
-}
-
-/// A statement file as release 0.4.0 wrote it.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct RecordWithoutTrades {
-    fields: (TradeDate, CertifiedStatement, Vec<Movement>),
-    /// Consumes the fields of later releases, which are shorter than this.
-    #[serde(skip_serializing, deserialize_with = "kairn_protocol::read_optional_end")]
-    _remainder: [[u8; 32]; 32],
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn csv_has_a_row_for_the_trades_that_release_0_4_0_did_not_store() {
-    let environment = Environment::from_system();
-    let today = TradeDate::from_time_ms(environment.get_time_ms());
-    let fixture = ProcessFixture::start_with_rules(today.to_time_ms() - DAY_MS / 2, 3).await;
-    let (date, (buyer, seller)) =
-        (TradeDate(today.0 - 1).to_string(), fixture.start_members().await);
-    let directory = buyer.config.data_directory.join("statements").join(&date);
-    // Batches that are stored together share a file of another format.
-    let path = wait_until(async || {
-        let trade_id = rand::random::<u64>().to_string();
-        seller.api.submit_trades(&[fixture.create_trade(&trade_id, 1)]).await.unwrap();
-        let line = wait_until(async || {
-            let trades = buyer.api.get_statement(&date).await.ok()?.trades;
-            trades.into_iter().find(|it| it.trade.trade_id == trade_id)
-        });
-        Some(directory.join(format!("{:020}", line.await.final_batch))).filter(|it| it.exists())
-    })
-    .await;
-    let get_csv = async || buyer.api.get_statement_csv(&date, None, None).await.unwrap();
-    assert!(!get_csv().await.contains("\nmissing_trades,"));
-
-    let format = Format { magic: *b"KAIRNMST", version: 1 };
-    let record: RecordWithoutTrades = read_value(&environment, &path, format).unwrap().unwrap();
-    write_value(&environment, &path, format, &record).unwrap();
-    assert!(!buyer.api.get_statement(&date).await.unwrap().has_all_trades);
-    assert!(get_csv().await.contains("\nmissing_trades,"));
 }

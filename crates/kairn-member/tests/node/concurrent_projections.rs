@@ -1,7 +1,7 @@
 //! Requests that arrive while many projections are in progress.
 
 use futures::future::try_join_all;
-use kairn_protocol::{Query, RULES_VERSION};
+use kairn_protocol::Query;
 use tokio::sync::mpsc;
 
 use crate::{fixture::*, process_fixture::*, proxy::*};
@@ -11,10 +11,10 @@ const PROJECTION_COUNT: usize = 32;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lists_do_not_wait_for_the_permits_of_projections() {
-    let fixture = ProcessFixture::start_today_without_close(RULES_VERSION).await;
+    let fixture = ProcessFixture::start_today_without_close().await;
     let (page_gate, query_gate) = (PageGate::default(), QueryGate::default());
     let gates = (page_gate.clone(), query_gate.clone());
-    let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates, |_| true).await;
+    let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates).await;
     let buyer = MemberProcess::start(config).await;
     let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
     // Each projection keeps its permit until the buyer's books have this trade.

@@ -65,6 +65,45 @@ pub async fn provision_network(mut connect: impl FnMut(&str) -> Client, first_cl
     operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
 }
 
+/// Reports the newest rules for the buyer and the seller, and waits until a batch has settled under them.
+pub async fn activate_newest_rules(mut connect: impl FnMut(&str) -> Client) {
+    let (operator, version) = (connect("operator"), RULES_VERSION);
+    let members = [BUYER, SELLER].map(|member| connect(&get_bic(member)));
+    await_bounded(async {
+        let first_batch = loop {
+            // Each of these commands is rejected until every replica has reported.
+            for member in &members {
+                drop(member.execute(&Command::ReportRules { version }).await);
+            }
+            let first_batch =
+                operator.get_status().await.unwrap().pipeline.collecting_batch().next();
+            if operator.execute(&Command::ActivateRules { version, first_batch }).await.is_ok() {
+                break first_batch;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+        wait_for_settled_batch(&operator, first_batch).await;
+    })
+    .await
+}
+
+pub async fn wait_for_settled_batch(client: &Client, batch_id: BatchId) {
+    await_bounded(async {
+        while client.get_identity().await.unwrap().settled_batch < batch_id {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await
+}
+
+/// Submits `trades`, which have one date, without a node. Returns their acks.
+pub async fn submit_directly(client: &Client, trades: &[NewTrade]) -> Vec<TradeAck> {
+    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
+    let command = Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows));
+    let Ok(Receipt::Trades(acks)) = client.execute(&command).await else { panic!("no acks") };
+    acks.iter().collect()
+}
+
 pub struct Fixture {
     pub cluster: MemoryCluster,
     /// The replicas that a member node is told about when it starts.
@@ -129,24 +168,9 @@ impl Fixture {
         self.try_start_on(BUYER, (host, disk), options, UNLIMITED_FUNDING, None).await.unwrap()
     }
 
-    /// Activates rules 4 as soon as every replica and member has reported them.
-    pub async fn activate_rules_4(&mut self) {
-        let operator = self.connect("operator");
-        await_bounded(async {
-            loop {
-                let first_batch =
-                    BatchId(operator.get_identity().await.unwrap().settled_batch.0 + 3);
-                let command = Command::ActivateRules { version: RULES_4, first_batch };
-                if operator.execute(&command).await.is_ok() {
-                    break;
-                }
-                tokio::time::sleep(BATCH_INTERVAL).await;
-            }
-            while operator.get_network().await.unwrap().rules_version < RULES_4 {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        })
-        .await
+    /// See [`activate_newest_rules`].
+    pub async fn activate_newest_rules(&mut self) {
+        activate_newest_rules(|name| self.connect(name)).await
     }
 
     pub async fn start_node(&mut self, member: MemberId) -> MemberNode {

@@ -6,7 +6,6 @@ use std::sync::{
 };
 
 use kairn_member::{FundingPolicy, MemberNode};
-use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 
 use crate::fixture::*;
@@ -55,58 +54,23 @@ async fn daily_limit_holds_across_batches_and_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn holds_a_trade_until_the_back_office_has_its_own_record() {
-    let mut fixture = Fixture::start_with_rules(3, create_parameters(), 3).await;
+    let mut fixture = Fixture::start(3, create_parameters()).await;
     let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
     let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
     buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
     submit_trades(&buyer, 2..4).await;
     wait_for_batches(&buyer, 2).await;
-    assert_eq!(list_roll_reasons(&buyer).await, [Some(RollReason::OwnHold); 2]);
+    assert_eq!(
+        list_roll_reasons(&buyer).await,
+        [RollReason::OwnHold, RollReason::OwnUnmatched].map(Some)
+    );
     fixture.cut_power(buyer);
     let buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
     submit_trades(&buyer, 0..2).await;
     wait_for_batches(&buyer, 4).await;
     // The back office's own hold stays.
     assert_buyer_books(&buyer, 30, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_policy_keeps_a_hold_that_the_back_office_placed_after_its_own() {
-    let mut fixture = Fixture::start_with_rules(3, create_parameters(), 3).await;
-    let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
-    let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
-    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..2).await[0] else { panic!() };
-    wait_for_batches(&buyer, 2).await;
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
-    fixture.cut_power(buyer);
-    let buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
-    submit_trades(&buyer, 0..2).await;
-    wait_for_batches(&buyer, 4).await;
-    assert_buyer_books(&buyer, 10, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn releases_only_the_holds_of_the_policy_after_a_lost_or_old_disk() {
-    for is_disk_lost in [true, false] {
-        let mut fixture = Fixture::start_with_rules(5, create_parameters(), 3).await;
-        let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
-        let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
-        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
-        wait_for_batches(&buyer, 4).await;
-        let old_disk = fixture.disks[0].clone_image();
-        buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
-        fixture.cut_power(buyer);
-        fixture.disks[0] = if is_disk_lost { MemoryFileSystem::new(9) } else { old_disk };
-        // The second start reads the stream from a checkpoint after the holds.
-        let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
-        wait_for_batches(&buyer, 4).await;
-        fixture.cut_power(buyer);
-        let buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
-        submit_trades(&buyer, 0..3).await;
-        wait_for_batches(&buyer, 4).await;
-        assert_buyer_books(&buyer, 20, 1).await;
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,25 +93,23 @@ async fn commands_pass_trades_that_stay_refused_beyond_the_sequence_window() {
 
 #[tokio::test(start_paused = true)]
 async fn daily_limit_holds_while_the_clocks_of_the_replicas_are_a_year_ahead() {
-    for rules_version in [3, RULES_4] {
-        let parameters = Parameters { max_clock_step_ms: DAY_MS, ..create_parameters() };
-        let mut fixture = Fixture::start_with_rules(6, parameters, rules_version).await;
-        let offset_ms = Arc::new(AtomicU64::new(0));
-        for id in (1..=3).map(ReplicaId) {
-            let (clock, offset_ms) = (fixture.cluster.wall_clock.clone(), offset_ms.clone());
-            fixture.cluster.kill_replica(id);
-            fixture.cluster.get_machine(id).wall_clock =
-                Arc::new(move || clock() + offset_ms.load(Ordering::Relaxed));
-        }
-        fixture.cluster.start_all();
-        let policy = FundingPolicy { daily_cash_limit: Some(30), ..UNLIMITED_FUNDING };
-        let (buyer, _seller) = fixture.start_nodes(policy).await;
-        submit_trades(&buyer, 0..10).await;
-        wait_for_batches(&buyer, 2).await;
-        offset_ms.store(365 * DAY_MS, Ordering::Relaxed);
-        tokio::time::sleep(BATCH_INTERVAL * 3).await;
-        offset_ms.store(0, Ordering::Relaxed);
-        tokio::time::sleep(BATCH_INTERVAL * 7 / 2).await;
-        assert_buyer_books(&buyer, 30, 7).await;
+    let parameters = Parameters { max_clock_step_ms: DAY_MS, ..create_parameters() };
+    let mut fixture = Fixture::start(6, parameters).await;
+    let offset_ms = Arc::new(AtomicU64::new(0));
+    for id in (1..=3).map(ReplicaId) {
+        let (clock, offset_ms) = (fixture.cluster.wall_clock.clone(), offset_ms.clone());
+        fixture.cluster.kill_replica(id);
+        fixture.cluster.get_machine(id).wall_clock =
+            Arc::new(move || clock() + offset_ms.load(Ordering::Relaxed));
     }
+    fixture.cluster.start_all();
+    let policy = FundingPolicy { daily_cash_limit: Some(30), ..UNLIMITED_FUNDING };
+    let (buyer, _seller) = fixture.start_nodes(policy).await;
+    submit_trades(&buyer, 0..10).await;
+    wait_for_batches(&buyer, 2).await;
+    offset_ms.store(365 * DAY_MS, Ordering::Relaxed);
+    tokio::time::sleep(BATCH_INTERVAL * 3).await;
+    offset_ms.store(0, Ordering::Relaxed);
+    tokio::time::sleep(BATCH_INTERVAL * 7 / 2).await;
+    assert_buyer_books(&buyer, 30, 7).await;
 }

@@ -89,17 +89,6 @@ async fn queued_repeat_of_a_settled_trade_cannot_be_held() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn counterparty_instruction_fails_for_a_queued_trade_before_rules_5() {
-    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
-    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
-    for (instruction, failed_count) in [("hold", 1), ("release", 0), ("cancel", 1)] {
-        let request = json!({ "instruction": instruction, "counterparty": get_bic(SELLER) });
-        let report = confirm_request(&buyer, "instructions", request).await;
-        assert_eq!([&report["applied_count"], &report["failed_count"]], [1, failed_count]);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn later_release_for_a_counterparty_supersedes_a_delayed_hold() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
@@ -112,7 +101,7 @@ async fn later_release_for_a_counterparty_supersedes_a_delayed_hold() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn instruction_without_a_date_fails_if_the_id_is_queued_on_another() {
-    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
+    let fixture = ProcessFixture::start_today().await;
     let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
     queue_trade_of_yesterday(&fixture, &buyer, "ACCEPTED").await;
     for action in ["hold", "release", "cancel"] {
@@ -140,7 +129,7 @@ async fn delayed_cancellation_without_a_date_withdraws_no_trade_of_another_date(
 async fn start_gated_buyer(fixture: &ProcessFixture) -> (MemberProcess, QueryGate) {
     let query_gate = QueryGate::default();
     let gates = (PageGate::default(), query_gate.clone());
-    let config = start_gated_proxy(fixture, BUYER, |_| {}, gates, |_| true).await;
+    let config = start_gated_proxy(fixture, BUYER, |_| {}, gates).await;
     let buyer = MemberProcess::start(config).await;
     fill_paused_batch(fixture, &buyer, &["T".to_owned()]).await;
     (buyer, query_gate)
@@ -202,13 +191,13 @@ async fn bulk_release_that_lets_a_queued_trade_settle_counts_as_applied() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn release_for_a_counterparty_counts_each_released_trade() {
     for is_after_marks in [false, true] {
-        let mut has_queried_rules = false;
-        // The first wait for the books after the query of the rules precedes the marks.
-        let is_delayed = |query: &Query| {
-            has_queried_rules |= matches!(query, Query::Network { .. });
-            match is_after_marks {
-                true => is_id_search(query),
-                false => has_queried_rules && matches!(query, Query::Identity),
+        // The request's second wait for the books follows its list of queued trades, and precedes the marks.
+        let mut wait_count = 0;
+        let is_delayed = |query: &Query| match is_after_marks {
+            true => is_id_search(query),
+            false => {
+                wait_count += usize::from(matches!(query, Query::Identity));
+                wait_count == 2
             }
         };
         let fixture = ProcessFixture::start_today().await;

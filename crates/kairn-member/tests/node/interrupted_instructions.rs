@@ -28,7 +28,7 @@ impl Scenario {
     async fn start(action: &'static str) -> Self {
         let (fixture, query_gate) = (ProcessFixture::start_today().await, QueryGate::default());
         let gates = (PageGate::default(), query_gate.clone());
-        let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates, |_| true).await;
+        let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates).await;
         let buyer = MemberProcess::start(config).await;
         fill_paused_batch(&fixture, &buyer, &["QUEUED".to_owned()]).await;
         Self { fixture, buyer, query_gate, action }

@@ -6,7 +6,7 @@ mod backlog_api;
 mod cached_names;
 mod complete_statements;
 mod concurrent_projections;
-mod earlier_spelling;
+mod earlier_rules;
 mod exactly_once;
 mod fixture;
 mod freshness;

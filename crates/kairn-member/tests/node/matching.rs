@@ -99,18 +99,29 @@ async fn own_record_that_precedes_the_requirement_of_a_match_is_submitted_again(
 #[tokio::test(start_paused = true)]
 async fn own_record_is_required_without_an_automatic_answer() {
     let policy = kairn_member::FundingPolicy { batch_cash_limit: None, ..OWN_RECORD_POLICY };
-    for rules_version in [3, RULES_VERSION] {
-        let mut fixture = Fixture::start_with_rules(5, create_parameters(), rules_version).await;
-        let seller = fixture.start_node(SELLER).await;
-        submit_trades(&seller, 0..1).await;
-        let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
-        wait_for_batches(&buyer, 3).await;
-        let cap = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount: 10 }]);
-        buyer.execute_command(cap, None).await.unwrap();
-        wait_for_batches(&buyer, 3).await;
-        assert_buyer_books(&buyer, 0, 1).await;
-        submit_trades(&buyer, 0..1).await;
-        wait_for_batches(&buyer, 4).await;
-        assert_buyer_books(&buyer, 10, 0).await;
-    }
+    let mut fixture = Fixture::start(5, create_parameters()).await;
+    let seller = fixture.start_node(SELLER).await;
+    submit_trades(&seller, 0..1).await;
+    let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    let cap = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount: 10 }]);
+    buyer.execute_command(cap, None).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 0, 1).await;
+    submit_trades(&buyer, 0..1).await;
+    wait_for_batches(&buyer, 4).await;
+    assert_buyer_books(&buyer, 10, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn trades_without_an_own_record_or_a_net_debit_do_not_settle() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(OWN_RECORD_POLICY).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.set_link_delays(BUYER, Some(std::time::Duration::from_millis(50)));
+    let mut trades = create_trades(SELLER, 0..2);
+    trades[1].terms.side = Side::Buy;
+    seller.submit_trades(trades).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 0, 2).await;
 }

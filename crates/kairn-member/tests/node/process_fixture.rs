@@ -143,19 +143,16 @@ impl ProcessFixture {
 
     /// Starts at noon of the machine's date, around which the node searches for a trade.
     pub async fn start_today() -> Self {
-        Self::start_today_with_rules(kairn_protocol::RULES_VERSION).await
+        Self::start(get_noon_ms()).await
     }
 
-    pub async fn start_today_with_rules(rules_version: u32) -> Self {
-        Self::start_with_rules(get_noon_ms(), rules_version).await
+    /// The first batch closes after an hour.
+    pub async fn start_today_without_close() -> Self {
+        Self::start_without_close(get_noon_ms()).await
     }
 
-    /// The first batch closes after an hour. Before rules 4, postponing a close that is due can be too late.
-    pub async fn start_today_without_close(rules_version: u32) -> Self {
-        Self::start_without_close(get_noon_ms(), rules_version).await
-    }
-
-    pub async fn start_without_close(start_time_ms: u64, rules_version: u32) -> Self {
+    pub async fn start_without_close(start_time_ms: u64) -> Self {
+        let rules_version = kairn_protocol::RULES_VERSION;
         Self::start_with_schedule(start_time_ms, rules_version, start_time_ms + 3_600_000).await
     }
 

@@ -35,15 +35,11 @@ struct Proxy {
     falsify_answer: AnswerFalsifier,
     subscribe_delay: Duration,
     page_gate: PageGate,
-    is_query_known: QueryFilter,
     query_gate: QueryGate,
 }
 
 /// While it has a sender, each query goes to it, and waits until the test drops the second item.
 pub type QueryGate = Arc<Mutex<Option<mpsc::UnboundedSender<(Query, oneshot::Sender<()>)>>>>;
-
-/// The proxy refuses the other queries, as a release that lacks them does.
-pub type QueryFilter = fn(&Query) -> bool;
 
 /// No page of events passes while a test holds its write lock.
 pub type PageGate = Arc<tokio::sync::RwLock<()>>;
@@ -107,9 +103,6 @@ impl Settlement for Proxy {
 
     async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
         let query = decode(&request.get_ref().query).unwrap();
-        if !(self.is_query_known)(&query) {
-            return Err(Status::invalid_argument("unknown query"));
-        }
         let (guard, dropped) = oneshot::channel();
         drop(self.query_gate.lock().as_ref().map(move |gate| gate.send((query, guard))));
         drop(dropped.await);
@@ -159,7 +152,6 @@ fn insert_proxies(
             falsify_answer: |_| {},
             subscribe_delay,
             page_gate: PageGate::default(),
-            is_query_known: |_| true,
             query_gate: QueryGate::default(),
         };
         replica.address = format!("proxy-{}:7400", replica.id);
@@ -190,28 +182,15 @@ pub async fn start_proxy(
     falsify_answer: AnswerFalsifier,
     page_gate: PageGate,
 ) -> MemberConfig {
-    start_filtering_proxy(fixture, member, falsify_answer, page_gate, |_| true).await
+    start_gated_proxy(fixture, member, falsify_answer, (page_gate, QueryGate::default())).await
 }
 
-/// Like [`start_proxy`], for a replica that lacks some queries.
-pub async fn start_filtering_proxy(
-    fixture: &ProcessFixture,
-    member: MemberId,
-    falsify_answer: AnswerFalsifier,
-    page_gate: PageGate,
-    is_query_known: QueryFilter,
-) -> MemberConfig {
-    let gates = (page_gate, QueryGate::default());
-    start_gated_proxy(fixture, member, falsify_answer, gates, is_query_known).await
-}
-
-/// Like [`start_filtering_proxy`], with a `query_gate` that stalls the queries.
+/// Like [`start_proxy`], with a `query_gate` that stalls the queries.
 pub async fn start_gated_proxy(
     fixture: &ProcessFixture,
     member: MemberId,
     falsify_answer: AnswerFalsifier,
     (page_gate, query_gate): (PageGate, QueryGate),
-    is_query_known: QueryFilter,
 ) -> MemberConfig {
     let (mut network, mut config) = (fixture.network.clone(), fixture.create_config(member));
     let (network_id, replica) = (network.compute_network_id(), &mut network.replicas[0]);
@@ -225,7 +204,6 @@ pub async fn start_gated_proxy(
         falsify_answer,
         subscribe_delay: Duration::ZERO,
         page_gate,
-        is_query_known,
         query_gate,
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

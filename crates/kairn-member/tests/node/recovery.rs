@@ -1,6 +1,6 @@
 //! Crashes, lost disks and sequence collisions.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kairn_member::{MemberError, Observer};
@@ -276,30 +276,24 @@ async fn retried_withdrawal_applies_once_after_a_lost_or_old_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn withdrawal_in_flight_from_a_lost_disk_does_not_apply_beside_its_retry() {
-    for rules_version in 2..=RULES_4 {
-        let mut fixture = Fixture::start_with_rules(11, create_parameters(), rules_version).await;
-        let earlier_process = fixture.connect(&get_bic(BUYER));
-        let withdrawal = create_withdrawal(7);
-        let in_flight = SignedCommand::sign_payload(
-            earlier_process.network_id(),
-            Principal::Member(BUYER),
-            earlier_process.get_identity().await.unwrap().next_sequence + 200,
-            SignedCommand::encode_payload(
-                &withdrawal,
-                Some(RequestKey::new(b"first", &withdrawal)),
-            ),
-            earlier_process.key(),
-        );
-        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-        wait_for_batches(&buyer, 1).await;
-        // These trades are in flight when the fence passes their sequence.
-        let trades = buyer.submit_trades(create_trades(BUYER, 0..3)).await.unwrap();
-        await_bounded(buyer.execute_command(withdrawal, Some("first"))).await.unwrap();
-        await_bounded(trades.wait_for_acks()).await.unwrap();
-        earlier_process.submit(in_flight).await.unwrap();
-        wait_for_batches(&buyer, 3).await;
-        assert_buyer_books(&buyer, 37, 0).await;
-    }
+    let mut fixture = Fixture::start(11, create_parameters()).await;
+    let earlier_process = fixture.connect(&get_bic(BUYER));
+    let withdrawal = create_withdrawal(7);
+    let in_flight = SignedCommand::sign_payload(
+        earlier_process.network_id(),
+        Principal::Member(BUYER),
+        earlier_process.get_identity().await.unwrap().next_sequence + 200,
+        SignedCommand::encode_payload(&withdrawal, Some(RequestKey::new(b"first", &withdrawal))),
+        earlier_process.key(),
+    );
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    let trades = buyer.submit_trades(create_trades(BUYER, 0..3)).await.unwrap();
+    await_bounded(buyer.execute_command(withdrawal, Some("first"))).await.unwrap();
+    await_bounded(trades.wait_for_acks()).await.unwrap();
+    earlier_process.submit(in_flight).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 37, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,18 +330,4 @@ async fn stopped_funding_survives_a_lost_or_old_disk() {
         wait_for_batches(&buyer, 3).await;
         assert_buyer_books(&buyer, 10, 0).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn trades_are_acknowledged_while_a_request_waits_for_the_fence() {
-    let mut fixture = Fixture::start_with_rules(12, create_parameters(), 3).await;
-    // The fence subscribes twice, so it takes at least 4 s.
-    delay_streams(&mut fixture, BUYER, Duration::from_secs(2));
-    let buyer = fixture.start_node(BUYER).await;
-    let mut withdrawal = pin!(buyer.execute_command(create_withdrawal(7), Some("first")));
-    assert!(tokio::time::timeout(Duration::from_secs(1), &mut withdrawal).await.is_err());
-    // This is a duration of virtual time, so it does not depend on the machine.
-    let submission = tokio::time::timeout(Duration::from_secs(1), submit_trades(&buyer, 0..4));
-    assert_eq!(submission.await.expect("the trades waited for the fence").len(), 4);
-    await_bounded(withdrawal).await.unwrap();
 }

@@ -16,9 +16,9 @@ fn create_agreement(submitter: MemberId, limit: AgreementLimit) -> Command {
 }
 
 /// Starts the buyer, and fills its quota with the seller, whose node does not run.
-async fn start_at_pair_quota(rules_version: u32) -> (Fixture, MemberNode) {
+async fn start_at_pair_quota() -> (Fixture, MemberNode) {
     let parameters = Parameters { max_pending_trades: 4 * PAIR_QUOTA, ..create_parameters() };
-    let mut fixture = Fixture::start_with_rules(1, parameters, rules_version).await;
+    let mut fixture = Fixture::start(1, parameters).await;
     let admission = Command::AdmitMembers(vec![create_admission(THIRD_MEMBER)]);
     fixture.connect("operator").execute(&admission).await.unwrap();
     let agreement = create_agreement(BUYER, AgreementLimit::Unlimited);
@@ -44,8 +44,8 @@ async fn list_pending(node: &MemberNode, counterparty: MemberId) -> Vec<TradeId>
 
 #[tokio::test(start_paused = true)]
 async fn rows_beyond_a_pair_quota_delay_no_other_counterparty_and_keep_their_order() {
-    for (rules_version, is_restarted) in [(RULES_4, false), (RULES_VERSION, true)] {
-        let (mut fixture, mut buyer) = start_at_pair_quota(rules_version).await;
+    for is_restarted in [false, true] {
+        let (mut fixture, mut buyer) = start_at_pair_quota().await;
         // Each submission shares its group with a refused row. Together they pass the sequence window.
         let refused = create_trades(BUYER, 2000..2600);
         for (index, trade) in (3000..).zip(&refused) {
@@ -73,7 +73,7 @@ async fn rows_beyond_a_pair_quota_delay_no_other_counterparty_and_keep_their_ord
 
 #[tokio::test(start_paused = true)]
 async fn row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejection() {
-    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let (mut fixture, buyer) = start_at_pair_quota().await;
     let (operator, replayer) = (fixture.connect("operator"), fixture.connect(&get_bic(BUYER)));
     let create_suspension =
         |is_suspended| Command::SetSuspended { member: THIRD_MEMBER, is_suspended };
@@ -100,7 +100,7 @@ async fn repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_
     // The repeat arrives before the refusal does, or between the refusal and the group's split.
     let cases = [0, 1, 5, 50].map(|delay_ms| [(0, false, delay_ms), (1, true, delay_ms)]);
     for (amount_increment, holds_conflicts, delay_ms) in cases.concat() {
-        let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+        let (mut fixture, buyer) = start_at_pair_quota().await;
         let operator = fixture.connect("operator");
         let mut trade = create_third_member_trade(2001);
         let group = [create_trades(BUYER, 2000..2001)[0], trade];
@@ -119,7 +119,7 @@ async fn repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_
 
 #[tokio::test(start_paused = true)]
 async fn match_passes_the_rows_that_a_quota_refuses() {
-    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let (mut fixture, buyer) = start_at_pair_quota().await;
     buyer
         .execute_command(create_agreement(SELLER, AgreementLimit::MatchedUnlimited), None)
         .await
@@ -136,26 +136,22 @@ async fn match_passes_the_rows_that_a_quota_refuses() {
 
 #[tokio::test(start_paused = true)]
 async fn conflicting_row_holds_its_trade_while_it_waits_behind_a_refusal() {
-    for rules_version in [RULES_4, RULES_VERSION] {
-        let (mut fixture, buyer) = start_at_pair_quota(rules_version).await;
-        let seller = fixture.try_start_node(SELLER, Default::default(), None).await.unwrap();
-        let TradeAck::Accepted(trade) = submit_trades(&seller, 2001..2003).await[0] else {
-            panic!()
-        };
-        let mut trades = create_trades(BUYER, 2000..2003);
-        trades[1].terms.amount += 1;
-        let submission = buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
-        buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
-        wait_for_batches(&buyer, 3).await;
-        let is_held = move |books: &kairn_member::Books| {
-            [trade, TradeNumber(trade.0 + 1)].map(|it| books.get_instructions(it).own.is_held)
-        };
-        assert_eq!(buyer.read_books(is_held).await, [true, false], "rules {rules_version}");
-        let command = Command::SetParameters(create_parameters());
-        fixture.connect("operator").execute(&command).await.unwrap();
-        let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
-        assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
-    }
+    let (mut fixture, buyer) = start_at_pair_quota().await;
+    let seller = fixture.try_start_node(SELLER, Default::default(), None).await.unwrap();
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 2001..2003).await[0] else { panic!() };
+    let mut trades = create_trades(BUYER, 2000..2003);
+    trades[1].terms.amount += 1;
+    let submission = buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
+    buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    let is_held = move |books: &kairn_member::Books| {
+        [trade, TradeNumber(trade.0 + 1)].map(|it| books.get_instructions(it).own.is_held)
+    };
+    assert_eq!(buyer.read_books(is_held).await, [true, false]);
+    let command = Command::SetParameters(create_parameters());
+    fixture.connect("operator").execute(&command).await.unwrap();
+    let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
+    assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,7 +194,7 @@ async fn conflicting_row_passes_the_rows_that_a_full_batch_refuses() {
 
 #[tokio::test(start_paused = true)]
 async fn restart_keeps_the_order_of_rows_that_moved_between_queues() {
-    let (mut fixture, mut buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let (mut fixture, mut buyer) = start_at_pair_quota().await;
     let operator = fixture.connect("operator");
     let mut expected = create_trades(BUYER, 2000..2008);
     expected[7].trade_id = expected[2].trade_id;
@@ -251,8 +247,8 @@ async fn set_replica_disk_capacity(fixture: &mut Fixture, byte_count: u64) {
 #[tokio::test(start_paused = true)]
 async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
     // With 600 earlier rows, the window is full and the two rows stay unsigned.
-    for (rules_version, earlier_count) in [(RULES_4, 1), (RULES_5, 1), (RULES_5, 600)] {
-        let mut fixture = Fixture::start_with_rules(5, create_parameters(), rules_version).await;
+    for earlier_count in [1, 600] {
+        let mut fixture = Fixture::start(5, create_parameters()).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         let agreement = create_agreement(SELLER, AgreementLimit::MatchedUnlimited);
         buyer.execute_command(agreement, None).await.unwrap();
@@ -265,10 +261,8 @@ async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
         let submission = buyer.submit_trades(known).await.unwrap();
         wait_for_batches(&buyer, 5).await;
         assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
-        if rules_version == RULES_5 {
-            assert_eq!(buyer.list_queued_trades().await.unwrap(), new);
-            assert_buyer_books(&buyer, 10, 1).await;
-        }
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), new);
+        assert_buyer_books(&buyer, 10, 1).await;
         set_replica_disk_capacity(&mut fixture, 1 << 40).await;
         let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
         let conflict = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
@@ -310,10 +304,10 @@ async fn refused_group_does_not_grow_the_log_during_a_pause() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn conflicting_row_behind_a_full_batch_holds_its_trade_under_rules_4() {
+async fn conflicting_row_behind_a_full_batch_holds_its_trade() {
     let parameters =
         Parameters { max_batch_trades: 1, batch_interval_ms: 10_000, ..create_parameters() };
-    let mut fixture = Fixture::start_with_rules(3, parameters, RULES_4).await;
+    let mut fixture = Fixture::start(3, parameters).await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     wait_for_batches(&buyer, 1).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 3..4).await[0] else { panic!() };
@@ -380,7 +374,7 @@ async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
 #[tokio::test(start_paused = true)]
 async fn more_refused_lanes_than_the_smallest_rate_window_delay_no_row_that_has_room() {
     const LANE_COUNT: u16 = 600;
-    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let (mut fixture, buyer) = start_at_pair_quota().await;
     let operator = fixture.connect("operator");
     let members = Vec::from_iter((3..3 + LANE_COUNT).map(MemberId));
     let admissions = members.iter().map(|member| MemberAdmission {

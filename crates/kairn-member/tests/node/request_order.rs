@@ -478,7 +478,7 @@ async fn withdrawn_trade_is_not_sent_again_from_an_old_outbox() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queued_amendment_does_not_block_the_release_of_an_own_trade() {
-    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
+    let fixture = ProcessFixture::start_today().await;
     let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
     confirm_request(&buyer, "commands", json!({ "action": "hold", "trade_id": "ACCEPTED" })).await;
     let amendment = json!({ "trades": [fixture.create_trade("ACCEPTED", 2)] });

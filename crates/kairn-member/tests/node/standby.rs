@@ -24,26 +24,22 @@ async fn start_standby(
 
 #[tokio::test(start_paused = true)]
 async fn standby_keeps_books_and_signs_nothing() {
-    for rules_version in [3, RULES_4] {
-        let mut fixture = Fixture::start_with_rules(1, create_parameters(), rules_version).await;
-        let seller = fixture.start_node(SELLER).await;
-        let sequence = fixture.connect(&get_bic(BUYER)).get_identity().await.unwrap().next_sequence;
-        let standby =
-            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
-        submit_trades(&seller, 0..2).await;
-        wait_for_batches(&standby, 8).await;
-        assert_buyer_books(&standby, 0, 2).await;
-        for error in [
-            standby.submit_trades(create_trades(BUYER, 2..3)).await.err(),
-            standby.execute_command(create_withdrawal(1), Some("k")).await.err(),
-            standby.set_funding_enabled(false).await.err(),
-        ] {
-            assert!(matches!(error, Some(MemberError::Standby)), "{error:?}");
-        }
-        assert_eq!(standby.client().get_identity().await.unwrap().next_sequence, sequence);
-        let is_refused = matches!(standby.promote().await, Err(MemberError::RulesTooOld(RULES_4)));
-        assert_eq!(is_refused, rules_version < RULES_4);
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let seller = fixture.start_node(SELLER).await;
+    let sequence = fixture.connect(&get_bic(BUYER)).get_identity().await.unwrap().next_sequence;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    submit_trades(&seller, 0..2).await;
+    wait_for_batches(&standby, 8).await;
+    assert_buyer_books(&standby, 0, 2).await;
+    for error in [
+        standby.submit_trades(create_trades(BUYER, 2..3)).await.err(),
+        standby.execute_command(create_withdrawal(1), Some("k")).await.err(),
+        standby.set_funding_enabled(false).await.err(),
+    ] {
+        assert!(matches!(error, Some(MemberError::Standby)), "{error:?}");
     }
+    assert_eq!(standby.client().get_identity().await.unwrap().next_sequence, sequence);
+    standby.promote().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

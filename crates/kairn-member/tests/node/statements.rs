@@ -3,12 +3,14 @@
 use std::sync::atomic::Ordering;
 
 use kairn_member::{
-    BooksError,
+    BooksError, NewTrade,
     VerificationError::{self, Mismatch},
     api::types::*,
     verify_daily_statement, verify_statement_file,
 };
-use kairn_protocol::{Command, DAY_MS, Genesis, TradeDate};
+use kairn_protocol::{
+    AssetAmount, AssetId, Command, DAY_MS, Genesis, TradeAck, TradeDate, TradeId,
+};
 use kairn_replica::testing::{get_fuzz_seed_count, mutate_bytes};
 
 use crate::{fixture::*, process_fixture::*};
@@ -168,18 +170,32 @@ async fn statements_of_two_dates_join_and_verify_offline() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batch_is_in_the_statement_of_its_own_date_after_the_schedule_went_back() {
     // Rules 5 give such a batch the date of its `Freeze`.
-    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
-    let (buyer, seller) = fixture.start_members().await;
-    let (api, today) = (&buyer.api, fixture.date.to_string());
-    seller.api.submit_trades(&[fixture.create_trade("before", 10)]).await.unwrap();
-    wait_for_state(api, "before", TradeState::Settled).await;
+    let fixture = ProcessFixture::start_with_rules(get_noon_ms(), 4).await;
+    let operator = fixture.connect("operator");
+    for (member, asset) in [(BUYER, AssetId::CASH), (SELLER, INSTRUMENT)] {
+        let cap = Command::Authorise(vec![AssetAmount { asset, amount: 100 }]);
+        fixture.connect(&get_bic(member)).execute(&cap).await.unwrap();
+    }
+    let settle_trade = async |trade_id: &str| {
+        let trade_id = TradeId::new(trade_id.as_bytes()).unwrap();
+        let trade =
+            NewTrade { trade_date: fixture.date, trade_id, ..create_trades(SELLER, 0..1)[0] };
+        let acks = submit_directly(&fixture.connect(&get_bic(SELLER)), &[trade]).await;
+        let TradeAck::Accepted(number) = acks[0] else { panic!("{acks:?}") };
+        wait_for_settled_batch(&operator, number.batch_id()).await;
+    };
+    settle_trade("before").await;
     let yesterday = TradeDate(fixture.date.0 - 1);
     let command = Command::SetSchedule { first_close_ms: yesterday.to_time_ms() };
-    fixture.connect("operator").execute(&command).await.unwrap();
+    operator.execute(&command).await.unwrap();
+    let collecting_batch = operator.get_status().await.unwrap().pipeline.collecting_batch();
+    wait_for_settled_batch(&operator, collecting_batch).await;
+    settle_trade("after").await;
+    activate_newest_rules(|name| fixture.connect(name)).await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let (api, today) = (&buyer.api, fixture.date.to_string());
     let earlier = wait_until(async || api.get_statement(&yesterday.to_string()).await.ok()).await;
     verify_daily_statement(&earlier, &fixture.network.genesis).unwrap();
-    seller.api.submit_trades(&[fixture.create_trade("after", 10)]).await.unwrap();
-    wait_for_state(api, "after", TradeState::Settled).await;
 
     let whole = api.get_statement(&today).await.unwrap();
     let report = verify_daily_statement(&whole, &fixture.network.genesis).unwrap();

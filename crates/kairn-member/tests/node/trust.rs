@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kairn_member::{
-    BooksError, FundingPolicy, MemberError, MemberNode, NodeOptions, Rollback,
-    api::types::TradeState, read_confirmed_page,
+    BooksError, MemberError, MemberNode, NodeOptions, Rollback, api::types::TradeState,
+    read_confirmed_page,
 };
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
@@ -89,22 +89,20 @@ async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down
 
 #[tokio::test(start_paused = true)]
 async fn retry_after_a_lost_disk_applies_once_although_a_replica_omits_the_first_attempt() {
-    for rules_version in [3, RULES_4] {
-        let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
-        let mut fixture = Fixture::start_with_rules(10, parameters, rules_version).await;
-        let buyer = fixture.start_node(BUYER).await;
-        wait_for_batches(&buyer, 1).await;
-        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-        fixture.cut_power(buyer);
-        fixture.disks[0] = MemoryFileSystem::new(9);
-        falsify_streams(&mut fixture, BUYER, 1, |event| {
-            omit_command(event, |command| matches!(command, Command::Withdraw(_)))
-        });
-        let buyer = fixture.start_node(BUYER).await;
-        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-        wait_for_batches(&buyer, 2).await;
-        assert_buyer_books(&buyer, 7, 0).await;
-    }
+    let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
+    let mut fixture = Fixture::start(10, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = MemoryFileSystem::new(9);
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        omit_command(event, |command| matches!(command, Command::Withdraw(_)))
+    });
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,55 +130,19 @@ async fn old_disk_does_not_repeat_a_withdrawal_without_a_key_that_a_replica_omit
 }
 
 #[tokio::test(start_paused = true)]
-async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fence() {
-    for rules_version in [3, RULES_4] {
-        let mut fixture = Fixture::start_with_rules(11, create_parameters(), rules_version).await;
-        let buyer = fixture.start_node(BUYER).await;
-        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-        fixture.cut_power(buyer);
-        fixture.disks[0] = MemoryFileSystem::new(9);
-        let buyer = fixture.start_node(BUYER).await;
-        wait_for_batches(&buyer, 5).await;
-        fixture.cut_power(buyer);
-        let buyer = fixture.start_node(BUYER).await;
-        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-        wait_for_batches(&buyer, 2).await;
-        assert_buyer_books(&buyer, 7, 0).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn policy_keeps_a_hold_of_the_back_office_that_a_replica_omits() {
-    for restarts_after_fence in [false, true] {
-        let mut fixture = Fixture::start_with_rules(13, create_parameters(), 3).await;
-        let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
-        let seller = fixture.start_node(SELLER).await;
-        falsify_streams(&mut fixture, BUYER, 1, |event| match &event {
-            Event::CommandRecorded(it)
-                if matches!(it.command.decode_payload(), Ok((Command::Hold { .. }, None))) =>
-            {
-                None
-            }
-            _ => Some(event),
-        });
-        let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
-        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..2).await[0] else { panic!() };
-        wait_for_batches(&buyer, 2).await;
-        buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
-        fixture.cut_power(buyer);
-        fixture.disks[0] = MemoryFileSystem::new(9);
-        let mut buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
-        if restarts_after_fence {
-            // The key places the fence, so the next start confirms only what follows the checkpoint.
-            await_bounded(buyer.execute_command(Command::ReportReady, Some("key"))).await.unwrap();
-            wait_for_batches(&buyer, 6).await;
-            fixture.cut_power(buyer);
-            buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
-        }
-        submit_trades(&buyer, 0..2).await;
-        wait_for_batches(&buyer, 6).await;
-        assert_buyer_books(&buyer, 10, 1).await;
-    }
+async fn restores_a_key_from_before_a_checkpoint_of_a_replacement() {
+    let mut fixture = Fixture::start(11, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = MemoryFileSystem::new(9);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 5).await;
+    fixture.cut_power(buyer);
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -238,7 +200,7 @@ fn back_up_cluster(fixture: &Fixture) -> Vec<(ReplicaId, MemoryFileSystem)> {
 }
 
 /// Returns disks from which the cluster starts in a new history epoch.
-fn back_up_one_replica(fixture: &mut Fixture) -> Vec<(ReplicaId, MemoryFileSystem)> {
+pub fn back_up_one_replica(fixture: &mut Fixture) -> Vec<(ReplicaId, MemoryFileSystem)> {
     let mut backup = back_up_cluster(fixture);
     backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
     for (id, disk) in &backup {
@@ -262,7 +224,7 @@ async fn back_up_after_batch(
     back_up_one_replica(fixture)
 }
 
-fn restore_cluster(fixture: &mut Fixture, backup: Vec<(ReplicaId, MemoryFileSystem)>) {
+pub fn restore_cluster(fixture: &mut Fixture, backup: Vec<(ReplicaId, MemoryFileSystem)>) {
     backup.into_iter().for_each(|(id, disk)| fixture.cluster.replace_disk(id, Some(disk)));
     fixture.cluster.start_all();
 }
@@ -322,29 +284,6 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
     sleep(Duration::from_secs(25)).await;
     assert!(buyer.is_ready());
     assert_buyer_books(&buyer, 0, 0).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn directory_without_an_epoch_sends_its_queued_trades_if_it_has_read_the_restored_history() {
-    let mut fixture = Fixture::start_with_rules(14, create_parameters(), 3).await;
-    sleep(BATCH_INTERVAL * 2).await;
-    let backup = back_up_one_replica(&mut fixture);
-    restore_cluster(&mut fixture, backup);
-    let operator = fixture.connect("operator");
-    operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
-    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-    wait_for_batches(&buyer, 3).await;
-    fixture.set_isolated(BUYER, true);
-    drop(buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap());
-    sleep(BATCH_INTERVAL).await;
-    buyer.shut_down().await;
-    fixture.cut_power(buyer);
-    // Release 0.4.0 does not write it.
-    fixture.disks[BUYER.to_index()].remove_file("/member/history-epoch".as_ref()).unwrap();
-    fixture.set_isolated(BUYER, false);
-    let buyer = fixture.start_node(BUYER).await;
-    wait_for_batches(&buyer, 3).await;
-    assert_buyer_books(&buyer, 10, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -514,28 +453,6 @@ async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_
         };
         assert!(matches!(error, MemberError::RolledBack(_)), "{error}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn command_from_before_a_restore_affects_no_other_trade_before_rules_4() {
-    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
-    let mut fixture = Fixture::start_with_rules(14, parameters, 3).await;
-    let (buyer, seller) = (fixture.start_node(BUYER).await, fixture.connect(&get_bic(SELLER)));
-    let backup = back_up_after_batch(&mut fixture, &buyer).await;
-    let TradeAck::Accepted(trade) = submit_trades(&buyer, 0..1).await[0] else { panic!() };
-    fixture.set_isolated(BUYER, true);
-    let node = buyer.clone();
-    let cancellation =
-        tokio::spawn(async move { node.execute_command(Command::Cancel { trade }, None).await });
-    restore_cluster(&mut fixture, backup);
-    let other = create_trades(SELLER, 1..2)[0];
-    let group =
-        TradeGroup::pack(other.trade_date, [(other.trade_id.as_bytes(), other.terms)].into_iter());
-    seller.execute(&Command::SubmitTrades(group)).await.unwrap();
-    fixture.set_isolated(BUYER, false);
-    drop(await_bounded(cancellation).await);
-    let receipt = seller.execute(&Command::Cancel { trade }).await.unwrap();
-    assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
 }
 
 #[tokio::test(start_paused = true)]

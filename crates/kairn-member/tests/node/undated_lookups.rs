@@ -1,18 +1,18 @@
 //! The dates that a request without a date searches.
 
-use kairn_protocol::{DAY_MS, Query, RULES_VERSION, TradeDate};
+use kairn_protocol::{DAY_MS, Query, TradeDate};
 use tokio::sync::mpsc;
 
 use crate::{fixture::*, process_fixture::*, proxy::*};
 
 /// Asserts that a look-up queries the retention windows of the ledger and of this machine, and the dates
 /// between them.
-async fn check_searched_dates(ledger_offset_days: i64, is_query_known: QueryFilter) {
+async fn check_searched_dates(ledger_offset_days: i64) {
     let start_time_ms = get_noon_ms().strict_add_signed(ledger_offset_days * DAY_MS as i64);
-    let fixture = ProcessFixture::start_without_close(start_time_ms, RULES_VERSION).await;
+    let fixture = ProcessFixture::start_without_close(start_time_ms).await;
     let query_gate = QueryGate::default();
     let gates = (PageGate::default(), query_gate.clone());
-    let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates, is_query_known).await;
+    let config = start_gated_proxy(&fixture, BUYER, |_| {}, gates).await;
     let buyer = MemberProcess::start(config).await;
     let (sender, mut queries) = mpsc::unbounded_channel();
     *query_gate.lock() = Some(sender);
@@ -41,7 +41,6 @@ async fn check_searched_dates(ledger_offset_days: i64, is_query_known: QueryFilt
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lookup_before_the_first_batch_searches_only_recent_dates() {
     for ledger_offset_days in [0, -100, 10] {
-        check_searched_dates(ledger_offset_days, |_| true).await;
+        check_searched_dates(ledger_offset_days).await;
     }
-    check_searched_dates(-100, |query| !matches!(query, Query::Network { .. })).await;
 }

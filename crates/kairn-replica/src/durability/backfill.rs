@@ -51,7 +51,7 @@ pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError
 async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<()> {
     let (peer, mut outcome) = (source.replica, Ok(()));
     // After a group with an invalid chunk, its batches from this one on are copied singly.
-    let mut first_single_batch = if source.is_upgraded { u64::MAX } else { 0 };
+    let mut first_single_batch = u64::MAX;
     loop {
         let mut missing = get_missing_batches(&node.history.get_inventory());
         node.history.collect_unverified_batches().into_iter().for_each(|it| missing.remove(it));
@@ -94,7 +94,7 @@ pub(super) fn is_invalid(error: &anyhow::Error) -> bool {
     is_corrupt(error) || error.is::<WrongChunk>()
 }
 
-/// Release 0.4.0 gives this failure no status code of its own.
+/// This failure has no status code of its own.
 pub(super) fn is_missing_on_peer(error: &anyhow::Error) -> bool {
     let suffix = StorageError::Missing(String::new()).to_string();
     error.downcast_ref().is_some_and(|status: &Status| status.message().ends_with(&suffix))

@@ -10,7 +10,7 @@ use std::{
 use futures::future::join_all;
 use kairn_protocol::{BatchId, ReplicaId, StorageStatus};
 use parking_lot::Mutex;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::{BatchSet, get_missing_batches};
 use crate::{ReplicaError, node::Node, peer::PeerRequest};
@@ -18,22 +18,11 @@ use crate::{ReplicaError, node::Node, peer::PeerRequest};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The outcome of the last poll of a peer.
-#[derive(Clone, Default)]
-enum PollOutcome {
-    #[default]
-    NoAnswer,
-    Status(StorageStatus),
-    /// The peer runs release 0.4.0, and shows which chunks it lacks only when they are requested.
-    Unsupported {
-        is_serving: bool,
-    },
-}
-
 /// It outlasts the peer's reachability: a stopped replica gains no chunk.
 #[derive(Default)]
 struct PeerRecord {
-    outcome: PollOutcome,
+    /// The answer to the last poll, if there was one.
+    status: Option<StorageStatus>,
     last_batch: BatchId,
     missing_batches: BatchSet,
     /// The missing batches for which the peer has a file that it has yet to verify.
@@ -44,8 +33,6 @@ struct PeerRecord {
 pub(super) struct Source {
     pub replica: ReplicaId,
     pub batches: BatchSet,
-    /// Whether it answers the requests that release 0.4.0 cannot decode.
-    pub is_upgraded: bool,
     /// Any other peer may have missed a restore.
     pub is_caught_up: bool,
 }
@@ -56,23 +43,16 @@ pub(crate) struct PeerStorage(Mutex<BTreeMap<ReplicaId, PeerRecord>>);
 impl PeerStorage {
     /// Returns the peer's answer to the last poll.
     pub fn get_status(&self, peer: ReplicaId) -> Option<StorageStatus> {
-        match &self.0.lock().get(&peer)?.outcome {
-            PollOutcome::Status(status) => Some(status.clone()),
-            _ => None,
-        }
+        self.0.lock().get(&peer)?.status.clone()
     }
 
     /// Returns `None` unless the peer answered the last poll.
     fn get_source(&self, replica: ReplicaId) -> Option<Source> {
         let records = self.0.lock();
         let record = records.get(&replica)?;
-        let (is_upgraded, is_caught_up) = match &record.outcome {
-            PollOutcome::Status(status) => (true, status.is_caught_up),
-            PollOutcome::Unsupported { is_serving } => (false, *is_serving),
-            PollOutcome::NoAnswer => return None,
-        };
+        let is_caught_up = record.status.as_ref()?.is_caught_up;
         let batches = record.missing_batches.gaps(&(0..record.last_batch.0 + 1)).collect();
-        Some(Source { replica, batches, is_upgraded, is_caught_up })
+        Some(Source { replica, batches, is_caught_up })
     }
 
     pub(super) fn record_missing_chunk(&self, peer: ReplicaId, batch_id: BatchId) {
@@ -124,11 +104,7 @@ async fn fetch_storage(
     if status.history.missing_batches.is_empty() {
         return Ok((status, Vec::new()));
     }
-    match node.peers.call(peer, &PeerRequest::UnverifiedStorage).await {
-        // Release 0.5.0 verifies no file.
-        Err(error) if error.code() == Code::InvalidArgument => Ok((status, Vec::new())),
-        result => result,
-    }
+    node.peers.call(peer, &PeerRequest::UnverifiedStorage).await
 }
 
 async fn poll_peer(node: &Node, peer: ReplicaId) {
@@ -139,21 +115,14 @@ async fn poll_peer(node: &Node, peer: ReplicaId) {
             let unverified_batches = unverified.into_iter().filter(|it| !it.is_empty()).collect();
             let (last_batch, missing_batches) =
                 (status.history.last_batch, get_missing_batches(&status.history));
-            let outcome = PollOutcome::Status(status);
+            let status = Some(status);
             records.insert(
                 peer,
-                PeerRecord { outcome, last_batch, missing_batches, unverified_batches },
+                PeerRecord { status, last_batch, missing_batches, unverified_batches },
             );
         }
-        Ok(Err(status)) if status.code() == Code::InvalidArgument => {
-            let health = node.peers.list_health().into_iter().find(|it| it.status.replica == peer);
-            let Some(status) = health.map(|health| health.status) else { return };
-            let record = records.entry(peer).or_default();
-            record.outcome = PollOutcome::Unsupported { is_serving: status.is_serving };
-            record.last_batch = status.pipeline.last_settled;
-        }
         _ => {
-            records.entry(peer).and_modify(|record| record.outcome = PollOutcome::NoAnswer);
+            records.entry(peer).and_modify(|record| record.status = None);
         }
     }
 }

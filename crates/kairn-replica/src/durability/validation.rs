@@ -195,7 +195,7 @@ pub(super) async fn validate_copies(
 
 /// Replicas of one release write equal files, so these digests usually save a second download.
 async fn fetch_file_digests(node: &Node, peer: &Source, chunks: &[&Chunk]) -> Vec<Option<Digest>> {
-    if chunks.is_empty() || !peer.is_upgraded {
+    if chunks.is_empty() {
         return Vec::new();
     }
     let request = PeerRequest::HashChunks(chunks.iter().map(|it| it.get_batch_id()).collect());

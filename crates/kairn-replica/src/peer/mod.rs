@@ -45,7 +45,7 @@ pub(crate) enum PeerRequest {
     ReportCorruptFile { digest: Digest },
     /// Answered with the bytes of a bundle to which the peer's append referred.
     ReadBundle(BundleId),
-    /// Reserves the index of a request that release 0.4.0 sends, and continues without.
+    /// Keeps the index of a request that no replica sends any more.
     Retired,
     /// Answered with a `StorageStatus`.
     Storage,
@@ -71,7 +71,7 @@ pub(crate) enum PeerRequest {
 pub(crate) struct PeerHealth {
     pub status: ReplicaStatus,
     pub is_disk_low: bool,
-    /// Always `None`. Release 0.4.0 expects the field.
+    /// Always `None`. It keeps the positions of the later fields.
     pub retired: Option<std::time::Duration>,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,

@@ -5,7 +5,7 @@ mod timings;
 
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query, RULES_4,
+    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
     ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
     limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
 };
@@ -110,8 +110,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             check_member_exists(access, member)?;
             let read_node = move |node: &Node| node.admission.lock().get_node(member, None);
             let view = access.run_read(read_node).await;
-            // Only a node of rules 4 claims an epoch. One of release 0.5.0 does not report active rules.
-            let reported_rules = view.reported_rules.max(view.node.map_or(0, |_| RULES_4));
+            let reported_rules = view.reported_rules;
             Answer::Node(NodeView { reported_rules, ..NodeView::default() })
         }
         Query::Node { member } => {

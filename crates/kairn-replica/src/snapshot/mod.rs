@@ -55,12 +55,10 @@ fn decode_metadata(metadata: &[u8]) -> Result<Metadata, ReplicaError> {
     })
 }
 
-/// Starts to write stored format 2 if the settled batch `batch_id` has rules 4. Until then, a replica
-/// of release 0.4.0 may copy these files, and this replica may go back to that release.
+/// Gives new trade dates index files of format 2 if the settled batch `batch_id` has rules 4. A replay
+/// of a log from before those rules must reproduce the files of its certified snapshots.
 fn select_stored_format(node: &Node, batch_id: BatchId) {
     if node.get_directory().get_rules(batch_id).has(Capability::StoredFormat2) {
-        node.consensus.enable_format_2();
-        node.history.enable_format_2();
         node.trade_index.read().enable_format_2();
     }
 }

@@ -181,14 +181,14 @@ async fn open_calls_of_one_party_are_limited_and_delay_no_other() {
 async fn operator_reads_only_the_reported_rules_of_a_node() {
     let fixture = Fixture::start().await;
     let (member, client) = (MemberId(0), &fixture.members[0]);
-    client.execute(&Command::ReportRules { version: RULES_4 }).await.unwrap();
+    client.execute(&Command::ReportRules { version: 4 }).await.unwrap();
     client.execute(&Command::ReportFundingEnabled { is_enabled: false }).await.unwrap();
     let claim = Command::ClaimEpoch { node: NodeId(7), is_promoted: true, nonce: 0 };
     client.execute_with_sequence(&claim, NodeEpoch(1).claim_sequence()).await.unwrap();
 
     let view = client.get_node(member).await.unwrap();
     assert_eq!((view.node, view.is_funding_enabled), (Some(NodeId(7)), Some(false)));
-    let expected = NodeView { reported_rules: RULES_4, ..NodeView::default() };
+    let expected = NodeView { reported_rules: 4, ..NodeView::default() };
     assert_eq!(fixture.operator.get_node(member).await.unwrap(), expected);
     let answer = fixture.members[1].get_node(member).await;
     assert!(matches!(answer, Err(ClientError::PermissionDenied(_))), "{answer:?}");

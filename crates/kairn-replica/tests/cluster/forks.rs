@@ -226,7 +226,7 @@ async fn image_whose_only_peer_is_lost_or_has_no_log_stops_before_it_serves() {
 /// Under rules 1, the second replica is a signer before it votes.
 #[tokio::test(start_paused = true)]
 async fn learner_that_is_a_signer_does_not_stop_the_only_voter() {
-    let mut fixture = Fixture::start_network(FIRST_RULES_VERSION, 1).await;
+    let mut fixture = Fixture::start_network(1, 1).await;
     fixture.add_replica(ADDED[0]).await;
     sleep_ms(3_000).await;
     fixture.cluster.network.set_default_delay(SLOW_LINK_DELAY..=SLOW_LINK_DELAY);

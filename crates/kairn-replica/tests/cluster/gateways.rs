@@ -217,7 +217,7 @@ async fn invalid_signature_is_rejected_through_a_gateway() {
 
 #[tokio::test(start_paused = true)]
 async fn replicas_stay_equal_when_a_member_and_a_gateway_collude() {
-    for rules_version in [RULES_4, RULES_5] {
+    for rules_version in [4, 5] {
         let mut fixture = GatewayFixture::start_with_rules(rules_version).await;
         for tag_count in 1..=5 {
             let command = fixture.sign_purchase("another key", 100 + tag_count as u64);

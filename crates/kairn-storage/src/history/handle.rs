@@ -1,6 +1,6 @@
 //! Concurrent reading and maintenance of the history.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use kairn_protocol::{BatchId, HistoryInventory, LogIndex, StreamId};
 
@@ -22,11 +22,6 @@ impl HistoryHandle {
     /// Returns the last appended log index. It does not block.
     pub fn get_through_index(&self) -> LogIndex {
         self.0.tail.read().active.through_index
-    }
-
-    /// From now on, writes chunks that store each trade once. Release 0.4.0 cannot read them.
-    pub fn enable_format_2(&self) {
-        self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
     }
 
     /// Returns the last sealed batch. It does not block.

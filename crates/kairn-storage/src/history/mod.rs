@@ -27,10 +27,7 @@ use std::{
     collections::VecDeque,
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -171,7 +168,6 @@ struct Shared {
     options: HistoryOptions,
     catalog: Catalog,
     failure: FailureLatch,
-    is_format_2_enabled: AtomicBool,
     /// Held while a span is written.
     output: Mutex<Output>,
     /// Never held during I/O.
@@ -215,7 +211,7 @@ impl Shared {
             Some(chunk) => chunk,
             None => ChunkWriter::create(environment, directory, spans[0].after_index)?,
         };
-        chunk.append_spans(&spans, self.is_format_2_enabled.load(Ordering::Relaxed))?;
+        chunk.append_spans(&spans)?;
         let Some(batch_id) = spans[spans.len() - 1].sealed_batch else {
             let reader = output.chunk.insert(chunk).open_reader()?;
             output.retain_in_page_cache(reader.file.clone());
@@ -256,9 +252,8 @@ impl History {
         log_index: LogIndex,
     ) -> Result<Self> {
         let catalog = Catalog::open(environment, directory, &options, batch_id)?;
-        let (failure, is_format_2_enabled, output, tail) = Default::default();
-        let shared =
-            Arc::new(Shared { options, catalog, failure, is_format_2_enabled, output, tail });
+        let (failure, output, tail) = Default::default();
+        let shared = Arc::new(Shared { options, catalog, failure, output, tail });
         let worker =
             BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_spans);
         let mut history = Self { shared, worker };

@@ -157,9 +157,8 @@ impl Log {
         Ok(Self(Arc::new(shared)))
     }
 
-    /// From the next segment on, packs the trade rows of large records. Release 0.4.0 cannot read
-    /// those segments. It does not block.
-    pub fn enable_format_2(&self, entry_locator: EntryLocator) {
+    /// From the next segment on, packs the trade rows of large records. It does not block.
+    pub fn enable_packing(&self, entry_locator: EntryLocator) {
         self.0.entry_locator.get_or_init(|| entry_locator);
     }
 

@@ -330,7 +330,8 @@ impl TradeIndexReader {
         self.0.failure.check()
     }
 
-    /// Gives each date that starts from now on the smaller runs that release 0.4.0 cannot read.
+    /// Gives each date that starts from now on the smaller runs of format 2. The format is part of
+    /// the snapshot's digest, so every replica must call it at the same batch.
     pub fn enable_format_2(&self) {
         self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
     }

@@ -182,13 +182,9 @@ async fn large_spans_are_split_into_blocks_at_log_index_boundaries() {
 async fn crash_keeps_synced_and_archived_chunks_and_replay_restores_the_rest() {
     crash_at_every_operation(
         10,
-        |environment, seed, synced_batch: &mut u64| {
+        |environment, _, synced_batch: &mut u64| {
             let mut history = open_history(environment, 0)?;
             for batch in 1..=3 {
-                // Seeds from 6 on change the format before the first chunk, or within the second.
-                if seed / 2 == batch + 2 {
-                    history.get_handle().enable_format_2();
-                }
                 append_through(&mut history, batch * ENTRIES_PER_BATCH + 5)?;
                 history.get_handle().sync()?;
                 *synced_batch = batch;

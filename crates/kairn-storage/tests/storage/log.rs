@@ -364,7 +364,7 @@ fn format_2_packs_trades_from_the_next_segment_on_and_survives_a_crash_at_any_st
         for index in log.get_range().end..records.len() as u64 {
             log.append(index, &records[index as usize..][..1])?;
             *durable_count = log.sync()?;
-            log.enable_format_2(|record| Some(record));
+            log.enable_packing(|record| Some(record));
         }
         Ok(())
     };

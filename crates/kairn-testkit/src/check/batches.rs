@@ -13,7 +13,7 @@ use super::{
 
 /// Sixteen rounds and the closing round.
 const MAX_EXCLUSION_ROUNDS: u64 = 17;
-/// From rules 4, a `Freeze` that is at most this early keeps the schedule.
+/// A `Freeze` that is at most this early keeps the schedule.
 const MIN_EARLY_TOLERANCE_MS: i64 = 60_000;
 
 impl Checker<'_> {
@@ -61,26 +61,18 @@ impl Checker<'_> {
                 }
             }
             let interval_ms = parameters.batch_interval_ms as i64;
-            let BatchResult { close_time_ms, rules_version, .. } = report.certificate.result;
-            let (delay_ms, has_rules_4) =
-                (time_ms as i64 - next_close_ms, rules_version >= RULES_4);
-            let tolerance_ms = match has_rules_4 {
-                true => interval_ms.max(MIN_EARLY_TOLERANCE_MS),
-                false => parameters.max_clock_step_ms as i64,
-            };
+            let close_time_ms = report.certificate.result.close_time_ms;
+            let delay_ms = time_ms as i64 - next_close_ms;
+            let tolerance_ms = interval_ms.max(MIN_EARLY_TOLERANCE_MS);
             // The schedule returns if a majority's time has gone back.
             let has_returned = delay_ms < -tolerance_ms;
-            let has_missed_date =
-                rules_version >= RULES_5 && time_ms / DAY_MS > next_close_ms as u64 / DAY_MS;
-            let expected = if (has_returned && has_rules_4) || has_missed_date {
-                time_ms
-            } else {
-                next_close_ms as u64
-            };
+            let has_missed_date = time_ms / DAY_MS > next_close_ms as u64 / DAY_MS;
+            let expected =
+                if has_returned || has_missed_date { time_ms } else { next_close_ms as u64 };
             check!(
                 verdict,
                 OrderedFinality,
-                close_time_ms == expected && (time_ms >= min_time_ms || !has_rules_4),
+                close_time_ms == expected && time_ms >= min_time_ms,
                 "batch {batch_id} closes at {close_time_ms} ms and freezes at {time_ms} ms, \
                  expected {expected} ms and at least {min_time_ms} ms"
             );

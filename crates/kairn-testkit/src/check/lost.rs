@@ -64,9 +64,9 @@ pub struct LostMembers {
 pub struct LostMember(MemberId, MemberHistory, Verdict);
 
 impl LostMember {
-    pub fn replay_stream(genesis: &Genesis, member: MemberId, pages: Vec<Bytes>) -> Result<Self> {
+    pub fn replay_stream(member: MemberId, pages: Vec<Bytes>) -> Result<Self> {
         // A run on several machines suspends no member.
-        replay_stream(genesis, member, pages, &[]).map(|it| Self(member, it.0, it.1))
+        replay_stream(member, pages, &[]).map(|it| Self(member, it.0, it.1))
     }
 }
 

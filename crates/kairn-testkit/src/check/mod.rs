@@ -85,8 +85,7 @@ impl<'a> Checker<'a> {
         let (suspensions, index_builder) = (Vec::from_iter(suspensions), TradeIndexBuilder::new());
         // In order of id, so that a workload's dealer, whose stream is the longest, starts first.
         let replays = (0..member_count as u16).map(MemberId).par_bridge().map(|member| {
-            let replay =
-                replay::replay_stream(genesis, member, read_stream(member.into())?, &suspensions);
+            let replay = replay::replay_stream(member, read_stream(member.into())?, &suspensions);
             let (mut history, verdict) =
                 replay.with_context(|| format!("cannot decode the stream of member {member}"))?;
             history.last_rolls = Default::default();
@@ -104,8 +103,7 @@ impl<'a> Checker<'a> {
             _ => None,
         });
         let reports = reports.take(batch_count.unwrap_or(0)).collect();
-        let first_rules_4_batch = histories.iter().map(|it| it.first_rules_4_batch).max().flatten();
-        let trades = index_builder.build_index(first_rules_4_batch, verdict);
+        let trades = index_builder.build_index(verdict);
         Ok(Self {
             genesis,
             network_events,

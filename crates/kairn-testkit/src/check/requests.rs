@@ -29,7 +29,6 @@ struct Requests<'a> {
     decisions: HashSet<(BatchId, u128)>,
     batch_cash_limit: Option<u64>,
     daily_cash_limit: Option<u64>,
-    holds_trades: bool,
     /// See [`Checker::disputed_trades`].
     disputed_trades: HashSet<TradeNumber>,
     /// The requests to stop funding and to resume it, less those recorded.
@@ -210,9 +209,9 @@ impl Checker<'_> {
                 &Exchange::FundingDecision { member, batch_id, checksum } => {
                     requests.entry(member).or_default().decisions.insert((batch_id, checksum));
                 }
-                &Exchange::FundingLimits { member, batch_cash, daily_cash, holds_trades } => {
+                &Exchange::FundingLimits { member, batch_cash, daily_cash } => {
                     let requests = requests.entry(member).or_default();
-                    (requests.batch_cash_limit, requests.holds_trades) = (batch_cash, holds_trades);
+                    requests.batch_cash_limit = batch_cash;
                     requests.daily_cash_limit = daily_cash.filter(|_| !has_wrong_clocks);
                 }
                 &Exchange::FundingSwitch { member, is_enabled } => {
@@ -290,20 +289,10 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
-                // A node decides that only before rules 4, but the command can reach the log later.
-                Command::Revoke { .. }
-                    if self.holds_trades
-                        && !has_key
-                        && history.first_rules_4_batch != Some(BatchId(0)) => {}
                 // It is no answer to its key, so the member repeats it.
                 Command::Withdraw(_)
                     if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {
                 }
-                Command::Hold { .. }
-                | Command::Release { .. }
-                | Command::RequireMatch { .. }
-                | Command::SetAgreements(_)
-                    if self.holds_trades && !has_key => {}
                 // A node sends this by itself while a conflicting row is queued.
                 Command::Instruct { instruction: Instruction::Hold, trades } if !has_key => {
                     verdict.add_count("queued_conflict_holds", 1);

@@ -125,15 +125,8 @@ impl TradeIndexBuilder {
     }
 
     /// Checks that the ids of each party are unique, and that each batch numbers its trades from 0
-    /// without a gap. Until `first_rules_4_batch` has frozen, ids are unique among all members.
-    pub fn build_index(
-        self,
-        first_rules_4_batch: Option<BatchId>,
-        verdict: &mut Verdict,
-    ) -> TradeIndex {
-        let has_rules_4 = |it: &AcceptedTrade| {
-            first_rules_4_batch.is_some_and(|first| it.number.batch_id() > first)
-        };
+    /// without a gap.
+    pub fn build_index(self, verdict: &mut Verdict) -> TradeIndex {
         let mut shards: Vec<_> = self.shards.into_iter().map(Mutex::into_inner).collect();
         verdict.merge_all(shards.par_iter_mut().map(|shard| {
             let mut verdict = Verdict::default();
@@ -141,10 +134,7 @@ impl TradeIndexBuilder {
             for (index, trade) in shard.iter().enumerate() {
                 let mut same_id = shard[index + 1..].iter().take_while(|it| it.key == trade.key);
                 verdict.add_count("shared_ids", same_id.clone().count() as u64);
-                let is_unique = same_id.all(|it| {
-                    !it.has_party([trade.buyer, trade.seller])
-                        && (has_rules_4(it) || has_rules_4(trade))
-                });
+                let is_unique = same_id.all(|it| !it.has_party([trade.buyer, trade.seller]));
                 check!(
                     verdict,
                     ExactlyOnce,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kairn_protocol::{Command, RULES_5};
+use kairn_protocol::Command;
 use kairn_replica::backup;
 
 use super::{Fault, disk::erase_disk};
@@ -73,9 +73,7 @@ pub async fn restore_backup(fault: &Fault<'_>) -> Result<String> {
     };
     let phases = get_phases().await?;
     sleep_ms(3 * fault.get_batch_interval_ms() / 4).await;
-    if fault.monitor.client.get_network().await?.rules_version >= RULES_5 {
-        fault.authorities.execute_command(Command::AllowWithdrawals).await?;
-    }
+    fault.authorities.execute_command(Command::AllowWithdrawals).await?;
     sleep_ms(3 * fault.get_batch_interval_ms() / 4).await;
     ensure!(get_phases().await? == phases, "the restored network did not start paused");
     // The probe member's node only reads, and the drain renews its standing caps.

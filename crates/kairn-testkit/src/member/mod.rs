@@ -137,18 +137,9 @@ impl Member {
     /// Returns how the node answers funding calls, and records each of those decisions.
     fn build_funding(&self) -> (FundingPolicy, Option<FundingRule>) {
         let (member, recorder, plan) = (self.id, self.recorder.clone(), self.plan.clone());
-        if let Some(mut policy) = plan.get_funding_policy(member) {
-            // From rules 4 the ledger holds such trades, under matched agreements.
-            let holds_trades =
-                plan.is_mixed() && self.endpoint.network.genesis.rules_version < RULES_4;
-            policy.requires_own_record = holds_trades;
+        if let Some(policy) = plan.get_funding_policy(member) {
             let (batch_cash, daily_cash) = (policy.batch_cash_limit, policy.daily_cash_limit);
-            recorder.record_event(Exchange::FundingLimits {
-                member,
-                batch_cash,
-                daily_cash,
-                holds_trades,
-            });
+            recorder.record_event(Exchange::FundingLimits { member, batch_cash, daily_cash });
             return (policy, None);
         }
         let decide_funding = move |member, call: &FundingCall| {
@@ -292,12 +283,10 @@ impl Member {
         let execute = |node: MemberNode| async move {
             loop {
                 match node.execute_command(command.clone(), Some(key)).await {
-                    // A node refuses the commands of new rules until it has claimed its first epoch.
                     // A blocked withdrawal leaves its key unused.
-                    Err(
-                        MemberError::RulesTooOld(_)
-                        | MemberError::Rejected(Rejection::WithdrawalsBlocked),
-                    ) => crate::clock::sleep_ms(100).await,
+                    Err(MemberError::Rejected(Rejection::WithdrawalsBlocked)) => {
+                        crate::clock::sleep_ms(100).await
+                    }
                     result => return result,
                 }
             }

@@ -354,9 +354,7 @@ pub async fn merge_run(
         while stream.cursor() < log_index {
             pages.push(stream.next_page().await?.frames);
         }
-        let genesis = monitor.endpoint.network.genesis.clone();
-        tokio::task::spawn_blocking(move || LostMember::replay_stream(&genesis, member, pages))
-            .await?
+        tokio::task::spawn_blocking(move || LostMember::replay_stream(member, pages)).await?
     };
     let mut replays = stream::iter(missing).map(replay_stream).buffered(MAX_CONCURRENT_READS);
     let mut lost = LostMembers::default();

@@ -43,13 +43,7 @@ pub enum Exchange {
     /// Another command of `member`, or else of an issuer or the operator.
     Command { member: Option<MemberId>, key: Option<String>, command: Command, outcome: Outcome },
     /// The limits within which a member's node answers funding calls by itself.
-    FundingLimits {
-        member: MemberId,
-        batch_cash: Option<u64>,
-        daily_cash: Option<u64>,
-        /// Whether the node also holds and releases trades by itself.
-        holds_trades: bool,
-    },
+    FundingLimits { member: MemberId, batch_cash: Option<u64>, daily_cash: Option<u64> },
     /// The checksum of the cash cap and the delivery caps that a member told its node to grant.
     FundingDecision { member: MemberId, batch_id: BatchId, checksum: u128 },
     /// A member asked its node to stop or to resume funding.

@@ -40,20 +40,13 @@ pub struct Authorities {
     recorder: Recorder,
     /// Whether a restore may strike. A deposit without a reference could not be repeated after it.
     pub may_be_restored: Cell<bool>,
-    /// Whether the newest rules have replaced those of the genesis.
-    pub has_activated_rules: Cell<bool>,
 }
 
 impl Authorities {
     pub fn new(driver: &dyn Driver, recorder: Recorder) -> Result<Self> {
         let connect = |role| driver.create_endpoint(Host::Role(role)).map(|it| it.create_client());
         let clients = [connect(OPERATOR)?, connect(CENTRAL_BANK)?, connect(DEPOSITORY)?];
-        Ok(Self {
-            clients,
-            recorder,
-            may_be_restored: false.into(),
-            has_activated_rules: false.into(),
-        })
+        Ok(Self { clients, recorder, may_be_restored: false.into() })
     }
 
     /// Returns the issuer of a deposit's asset, and otherwise the operator.

@@ -44,9 +44,8 @@ pub(super) struct Simulation {
 impl Simulation {
     pub fn new(settings: &Settings, plan: &RunPlan) -> Self {
         let random = Random::new(Random::new(settings.workload.seed).draw_seed());
-        let mut cluster =
+        let cluster =
             MemoryCluster::new(random.draw_seed(), settings.replica_count, plan.parameters.clone());
-        cluster.config.genesis.rules_version = settings.rules_version;
         let max_delay = Duration::from_millis(settings.max_network_delay_ms);
         cluster.network.set_default_delay(Duration::ZERO..=max_delay);
         let simulation = Self {

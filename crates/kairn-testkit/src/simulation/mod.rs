@@ -2,7 +2,6 @@
 //! network and disks. One seed fixes the settings, the workload, the faults and the order of every
 //! task, so [`run_seed`] reproduces a failure exactly.
 
-mod activation;
 mod driver;
 mod faults;
 mod logging;

@@ -18,7 +18,7 @@ use kairn_protocol::Digest;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
-use super::{Settings, activation::activate_rules, driver::Simulation, logging};
+use super::{Settings, driver::Simulation, logging};
 use crate::{Cluster, RunPlan, RunResult, WorkloadPlan, run::RunOptions};
 
 /// The simulated time in which each phase must end.
@@ -80,8 +80,7 @@ pub fn run_seeds(
 pub fn run_seed(settings: &Settings) -> Result<SeedReport> {
     let max_gap = Duration::from_millis(settings.max_fault_gap_ms);
     let result = simulate(settings, async |cluster| {
-        let faults = cluster.inject_overlapping(&settings.fault_kinds, max_gap);
-        futures::try_join!(faults, activate_rules(cluster, settings.activation_ms)).map(drop)
+        cluster.inject_overlapping(&settings.fault_kinds, max_gap).await
     })?;
     if !result.report.failures.is_empty() {
         bail!("{}", result.report.failures.join("; "));

@@ -1,6 +1,6 @@
 //! The settings of one run. Each seed draws its own, with limits small enough to be reached.
 
-use kairn_protocol::{Parameters, RULES_4, RULES_VERSION};
+use kairn_protocol::Parameters;
 use kairn_replica::testing::Machine;
 
 use crate::{FaultKind, WorkloadKind, WorkloadSpec, random::Random};
@@ -8,24 +8,11 @@ use crate::{FaultKind, WorkloadKind, WorkloadSpec, random::Random};
 /// About the simulated time for which commands and faults start.
 const LOAD_DURATION_MS: u64 = 10_000;
 
-/// The faults that only rules 4 protect against.
-const FAULTS_OF_RULES_4: &[FaultKind] = &[
-    FaultKind::PostponeClose,
-    FaultKind::StalledMember,
-    FaultKind::StandbyTakeover,
-    FaultKind::ReorderedCommands,
-    FaultKind::Restore,
-];
-
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Its seed is that of the whole run.
     pub workload: WorkloadSpec,
     pub parameters: Parameters,
-    /// Of the genesis.
-    pub rules_version: u32,
-    /// The time of the run from which the operator activates the newest rules.
-    pub activation_ms: Option<u64>,
     pub replica_count: u64,
     pub gateway_count: u16,
     pub max_network_delay_ms: u64,
@@ -42,12 +29,7 @@ impl Settings {
         let batch_interval_ms = random.choose_item([500, 800, 1_200]);
         let mut fault_kinds = random.shuffle_items(FaultKind::ALL.to_vec());
         fault_kinds.retain(|kind| kind.can_overlap());
-        // A network runs earlier rules until its operator activates the newest.
-        let later_rules = if seed.is_multiple_of(5) { RULES_4 } else { RULES_VERSION };
-        let rules_version = if random.draw_bool(0.15) { RULES_4 - 1 } else { later_rules };
-        fault_kinds.retain(|kind| rules_version >= RULES_4 || !FAULTS_OF_RULES_4.contains(kind));
-        let gateway_count =
-            if rules_version >= RULES_4 { random.choose_item([0, 0, 1, 2, 3]) } else { 0 };
+        let gateway_count = random.choose_item([0, 0, 1, 2, 3]);
         fault_kinds.retain(|kind| gateway_count > 0 || !kind.needs_gateways());
         fault_kinds.truncate(random.draw_from(2..=fault_kinds.len()));
         // This one kind has six misbehaviors, and a member leaves a gateway at its first forgery.
@@ -69,27 +51,20 @@ impl Settings {
                 funding_timeout_ms: batch_interval_ms / random.draw_from(2..=5),
                 is_readmission_enabled: random.draw_bool(0.8),
                 max_batch_trades: random.choose_item([40, defaults.max_batch_trades]),
-                max_retry_trades: random.choose_item([30, defaults.max_retry_trades]),
                 ..defaults
             },
-            rules_version,
             gateway_count,
             replica_count: random.choose_item([3, 5]),
             max_network_delay_ms: random.choose_item([1, 3, 10, 25]),
             thread_delay_probability: random.choose_item([0.0, 0.1, 0.5]),
             fault_kinds,
             max_fault_gap_ms: random.choose_item([300, 700, 1_400]),
-            activation_ms: (rules_version < RULES_VERSION && random.draw_bool(0.7))
-                .then(|| random.draw_from(0..LOAD_DURATION_MS * 2 / 3)),
         }
     }
 
-    /// Replaces the seed's own faults, and adds the rules and the gateway that `fault_kinds` need.
+    /// Replaces the seed's own faults, and adds the gateway that `fault_kinds` need.
     pub fn with_faults(mut self, fault_kinds: &[FaultKind]) -> Self {
         let needs_gateways = fault_kinds.iter().any(|kind| kind.needs_gateways());
-        if needs_gateways || fault_kinds.iter().any(|kind| FAULTS_OF_RULES_4.contains(kind)) {
-            (self.rules_version, self.activation_ms) = (RULES_VERSION, None);
-        }
         self.gateway_count = self.gateway_count.max(needs_gateways.into());
         Self { fault_kinds: fault_kinds.to_vec(), ..self }
     }

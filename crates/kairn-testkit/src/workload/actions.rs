@@ -102,7 +102,7 @@ impl<'a> Actions<'a> {
             (58..65, _) => Command::Withdraw(AssetAmount { asset, amount }),
             (65..70, _) => Command::Revoke { asset },
             (70..75, _) => {
-                let is_matched = self.has_rules_4() && random.draw_bool(0.5);
+                let is_matched = random.draw_bool(0.5);
                 let mode = if is_matched { AgreementMode::Matched } else { AgreementMode::Trusted };
                 let value =
                     random.draw_bool(0.4).then(|| 2 * workload.compute_typical_net(AssetId::CASH));
@@ -118,9 +118,7 @@ impl<'a> Actions<'a> {
             (78..84, Some(authorities)) => {
                 let (reference, deposit) =
                     (self.generate_name(member), Deposit { member: member.id, asset, amount });
-                if !self.has_rules_4()
-                    || !authorities.may_be_restored.get() && random.draw_bool(0.5)
-                {
+                if !authorities.may_be_restored.get() && random.draw_bool(0.5) {
                     return authorities.execute_command(Command::Deposit(vec![deposit])).await;
                 }
                 let command = Command::DepositOnce(vec![ReferencedDeposit { reference, deposit }]);
@@ -144,11 +142,6 @@ impl<'a> Actions<'a> {
             _ => Command::Authorise(vec![AssetAmount { asset, amount }]),
         };
         self.execute_command(member, command).await
-    }
-
-    fn has_rules_4(&self) -> bool {
-        self.group.members[0].endpoint.network.genesis.rules_version >= RULES_4
-            || self.authorities.is_some_and(|it| it.has_activated_rules.get())
     }
 
     fn get_batch_interval(&self) -> Duration {
@@ -223,8 +216,6 @@ impl<'a> Actions<'a> {
         if parties.contains(&sender.id) {
             terms = trade.terms.to_trade(submitter, TradeNumber(0)).to_terms(sender.id);
             terms.amount += u64::from(random.draw_bool(0.3));
-        } else if !self.has_rules_4() {
-            return Ok(());
         }
         self.submit_trades(sender, &[NewTrade { terms, ..trade }]).await
     }

@@ -34,8 +34,6 @@ pub fn build_settings(seed: u64, seconds: u64) -> Settings {
     settings.parameters =
         Parameters { batch_interval_ms, funding_timeout_ms, ..Default::default() };
     Settings {
-        rules_version: RULES_VERSION,
-        activation_ms: None,
         replica_count: 5,
         gateway_count: 0,
         max_network_delay_ms: 3,
@@ -81,11 +79,7 @@ fn each_fault_of_the_process_driver_runs_alone_in_the_simulation() {
     let kinds = [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed, FaultScope::Gateway];
     for (seed, kind) in (0..).zip(kinds.into_iter().flat_map(FaultKind::list_in_scope)) {
         for gateway_count in [kind.needs_gateways().into(), 2] {
-            let settings = Settings {
-                rules_version: RULES_VERSION,
-                gateway_count,
-                ..Settings::generate(seed)
-            };
+            let settings = Settings { gateway_count, ..Settings::generate(seed) };
             let result = simulate(&settings, async |it| it.inject_in_turn(&[kind]).await);
             let report = result
                 .unwrap_or_else(|error| panic!("{kind}, {gateway_count} gateways: {error:#}"))

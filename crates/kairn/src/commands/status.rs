@@ -9,8 +9,8 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, BatchId, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem,
-    Query, RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, ScheduleSlip,
+    Answer, BatchId, Capability, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView,
+    Problem, Query, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, Rules, ScheduleSlip,
     StorageStatus,
 };
 use serde::Serialize;
@@ -64,7 +64,6 @@ pub struct ReplicaEntry {
     pub id: ReplicaId,
     pub address: String,
     pub status: Option<ReplicaStatus>,
-    /// This and the next are also `None` for a replica of release 0.4.0.
     pub storage: Option<StorageStatus>,
     #[serde(skip)]
     network: Option<NetworkView>,
@@ -218,7 +217,7 @@ fn merge_problems(
         problems.push(Problem::new_warning("not_serving", format!("Not serving: replica {ids}.")));
     }
     if let Some(view) = view.filter(|it| it.is_paused && it.epochs.len() > 1)
-        && view.rules_version < RULES_5
+        && !Rules::new(view.rules_version).has(Capability::PermissionReset)
     {
         let message = format!(
             "The ledger has rules {}, under which a loss of data resets no member's permissions. If \

@@ -186,7 +186,7 @@ fn a_deposit_that_runs_across_a_restore_does_not_credit_the_new_owner_of_a_membe
 #[test]
 fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
     let (bics, isins) = (["AAAADEFF", "BBBBDEFF"], ["US88160R1014", "US0231351067"]);
-    let mut workspace = Workspace::start_trading_network_with_rules(3);
+    let mut workspace = Workspace::start_trading_network("");
     for bic in bics {
         workspace.get_text(&format!("keygen network/members/{bic} --bic {bic}"));
     }
@@ -231,8 +231,7 @@ fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
 
 #[test]
 fn the_permission_to_lose_a_majority_is_visible_and_applies_once() {
-    // Release 0.4.0 took this setting as a standing permission.
-    let mut workspace = Workspace::start_trading_network("allow_lost_majority = true");
+    let mut workspace = Workspace::start_trading_network("");
     workspace.get_text("backup backup");
     let command = "restore --config network/replicas/1/replica.toml --allow-lost-majority";
     workspace.expect_error(command, 1, "stop the replica");

@@ -237,14 +237,9 @@ impl Workspace {
     /// Also starts both member nodes, and admits an auditor. The buyer has 10,000 in cash and the
     /// seller 100 units. No batch closes yet. `settings` are added to each `replica.toml`.
     pub fn start_trading_network(settings: &str) -> Self {
-        Self::start_configured_trading_network(|workspace| {
+        let mut workspace = Self::start_configured_network(|workspace| {
             (1..=3).for_each(|id| workspace.prepend_config(id, settings))
-        })
-    }
-
-    /// `configure` can edit the network's files before any node starts.
-    pub fn start_configured_trading_network(configure: impl FnOnce(&Self)) -> Self {
-        let mut workspace = Self::start_configured_network(configure);
+        });
         workspace.start_member(BUYER);
         workspace.start_member(SELLER);
         let auditor = workspace.generate_key("auditor");

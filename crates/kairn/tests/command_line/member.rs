@@ -209,25 +209,6 @@ fn a_padded_trade_id_is_refused() {
 }
 
 #[test]
-fn a_padded_trade_id_that_the_network_has_is_a_duplicate() {
-    use kairn_protocol::{AssetId, Command, MemberId, Side, TradeGroup, TradeTerms};
-
-    let mut workspace = Workspace::start_trading_network_with_rules(3);
-    workspace.kill_node(&format!("members/{BUYER}"));
-    let network = kairn_api::NetworkConfig::load(&workspace.get_path("network/network.toml"));
-    let key = kairn_api::load_key(&workspace.get_path(&format!("network/members/{BUYER}/key.pem")));
-    let (side, counterparty, instrument) = (Side::Buy, MemberId(1), AssetId(1));
-    let terms = TradeTerms { side, counterparty, instrument, quantity: 1, amount: 10 };
-    let group = TradeGroup::pack(workspace.trade_date, [(&b"T1 "[..], terms)].into_iter());
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = kairn_client::Client::new_tls(&network.unwrap(), key.unwrap());
-        client.execute(&Command::SubmitTrades(group)).await.unwrap();
-    });
-    workspace.start_member(BUYER);
-    assert_eq!(workspace.submit_purchases(&["T1 "])["duplicate"], 1);
-}
-
-#[test]
 fn rejections_name_assets_and_trades_as_the_user_does() {
     let workspace = Workspace::start_trading_network("");
     let max_amount = i64::MAX;

@@ -1,6 +1,7 @@
 //! The commands of the operator and the issuers.
 
 mod deposits;
+mod early_deposits;
 mod replica_guards;
 mod settlement_control;
 

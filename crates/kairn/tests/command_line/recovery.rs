@@ -1,7 +1,5 @@
 //! What members repeat, or fail to repeat, after a restore.
 
-use kairn_protocol::{RULES_4, RULES_5};
-
 use crate::{
     backup::{remove_data, resume_after_loss, start_restored_cluster},
     fixture::*,
@@ -25,59 +23,53 @@ fn submit_matched_purchases(workspace: &Workspace, trade_ids: &[&str]) {
 
 #[test]
 fn an_incomplete_cancellation_holds_its_trade_only_until_the_network_has_recovered() {
-    for rules_version in [RULES_4, RULES_5] {
-        let mut workspace = Workspace::start_trading_network_with_rules(rules_version);
-        workspace.get_text("backup backup");
-        restore_network(&mut workspace);
-        submit_matched_purchases(&workspace, &["SINGLE", "LISTED", "RELEASED"]);
-        workspace.write_file("listed.csv", "trade_id\nLISTED\n");
-        let cancellation = "cancel RELEASED --idempotency-key C1";
-        for command in [
-            "cancel SINGLE",
-            "cancel --file listed.csv",
-            cancellation,
-            "release RELEASED",
-            cancellation,
-        ] {
-            workspace.get_text(&format!("{command} --as {BUYER}"));
-        }
-        resume_after_loss(&workspace);
-        workspace.start_batches();
-        workspace.wait_for_trade_status("RELEASED", "settled");
-        workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
-        for trade_id in ["SINGLE", "LISTED"] {
-            workspace.wait_for_trade_status(trade_id, "pending");
-        }
-
-        workspace.get_text("operator pause");
-        submit_matched_purchases(&workspace, &["LATER"]);
-        workspace.get_text(&format!("cancel LATER --as {BUYER}"));
-        workspace.get_text("operator resume");
-        workspace.wait_for_trade_status("LATER", "settled");
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text("backup backup");
+    restore_network(&mut workspace);
+    submit_matched_purchases(&workspace, &["SINGLE", "LISTED", "RELEASED"]);
+    workspace.write_file("listed.csv", "trade_id\nLISTED\n");
+    let cancellation = "cancel RELEASED --idempotency-key C1";
+    for command in [
+        "cancel SINGLE",
+        "cancel --file listed.csv",
+        cancellation,
+        "release RELEASED",
+        cancellation,
+    ] {
+        workspace.get_text(&format!("{command} --as {BUYER}"));
     }
+    resume_after_loss(&workspace);
+    workspace.start_batches();
+    workspace.wait_for_trade_status("RELEASED", "settled");
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
+    for trade_id in ["SINGLE", "LISTED"] {
+        workspace.wait_for_trade_status(trade_id, "pending");
+    }
+
+    workspace.get_text("operator pause");
+    submit_matched_purchases(&workspace, &["LATER"]);
+    workspace.get_text(&format!("cancel LATER --as {BUYER}"));
+    workspace.get_text("operator resume");
+    workspace.wait_for_trade_status("LATER", "settled");
 }
 
 #[test]
 fn a_withdrawal_of_lost_proceeds_keeps_its_key_until_they_have_settled_again() {
-    for rules_version in [RULES_4, RULES_5] {
-        let mut workspace = Workspace::start_trading_network_with_rules(rules_version);
-        workspace.get_text("backup backup");
-        restore_network(&mut workspace);
-        let cash_withdrawal = format!("withdraw EUR 90 --idempotency-key W1 --as {BUYER}");
-        if rules_version == RULES_5 {
-            workspace.expect_error(&cash_withdrawal, 1, "until the operator allows them");
-        }
-        workspace.get_text("operator allow-withdrawals");
-        workspace.get_text(&cash_withdrawal);
-        submit_matched_purchases(&workspace, &["T1"]);
-        let withdrawal = format!("withdraw {ISIN} 1 --idempotency-key W2 --as {BUYER}");
-        workspace.expect_error(&withdrawal, 1, "once its trades have settled again");
-        resume_after_loss(&workspace);
-        workspace.start_batches();
-        workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
-        workspace.get_text(&withdrawal);
-        workspace.wait_for_holding(BUYER, "EUR", "balance", "9900");
-    }
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text("backup backup");
+    restore_network(&mut workspace);
+    let cash_withdrawal = format!("withdraw EUR 90 --idempotency-key W1 --as {BUYER}");
+    workspace.expect_error(&cash_withdrawal, 1, "until the operator allows them");
+    workspace.get_text("operator allow-withdrawals");
+    workspace.get_text(&cash_withdrawal);
+    submit_matched_purchases(&workspace, &["T1"]);
+    let withdrawal = format!("withdraw {ISIN} 1 --idempotency-key W2 --as {BUYER}");
+    workspace.expect_error(&withdrawal, 1, "once its trades have settled again");
+    resume_after_loss(&workspace);
+    workspace.start_batches();
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
+    workspace.get_text(&withdrawal);
+    workspace.wait_for_holding(BUYER, "EUR", "balance", "9900");
 }
 
 #[test]
@@ -99,9 +91,9 @@ fn a_member_that_repeats_nothing_pays_nothing() {
 
 #[test]
 fn a_backup_that_follows_an_activation_has_the_new_rules() {
-    let mut workspace = Workspace::start_trading_network_with_rules(3);
-    workspace.start_batches();
-    workspace.wait_until("operator activate-rules 5", |_| true);
+    let mut workspace = Workspace::start_network_with_rules(3);
+    workspace.get_text(&format!("operator admit-auditor {}", workspace.generate_key("auditor")));
+    workspace.activate_newest_rules();
     workspace.get_text("backup backup");
     restore_network(&mut workspace);
     workspace.get_text(&format!("agreements {BUYER} unlimited --mode matched --as {SELLER}"));

@@ -64,7 +64,7 @@ fn has_delayed_group(context: &Context, end_sequence: u64) -> bool {
             open.trade_count > 0 && open.attempt() == Attempt::Sending && !is_refused
         })
     });
-    is_delayed && context.is_acting() && context.role.get_state().has_rules_4()
+    is_delayed && context.is_acting()
 }
 
 /// Like [`super::list_conflicts`], but it does not copy the outbox's rows, which can be millions.

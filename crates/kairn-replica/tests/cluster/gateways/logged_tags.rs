@@ -32,7 +32,7 @@ fn replace_record_suffix(fixture: &mut GatewayFixture, id: ReplicaId, old: &[u8]
 #[tokio::test(start_paused = true)]
 async fn logged_tag_counts_only_if_it_is_the_members_and_only_before_rules_5() {
     for (rules_version, tag_key_name, trade_count) in
-        [(RULES_4, BUYER, 1), (RULES_4, "another key", 0), (RULES_5, BUYER, 0)]
+        [(4, BUYER, 1), (4, "another key", 0), (5, BUYER, 0)]
     {
         let mut fixture = GatewayFixture::start_with_rules(rules_version).await;
         // No batch closes and no snapshot is taken, so every replica replays the entry.

@@ -59,17 +59,13 @@ impl ChunkWriter {
     }
 
     /// `spans` are consecutive, and continue the chunk.
-    pub(in crate::history) fn append_spans(
-        &mut self,
-        spans: &[Arc<Span>],
-        allows_table: bool,
-    ) -> Result<()> {
+    pub(in crate::history) fn append_spans(&mut self, spans: &[Arc<Span>]) -> Result<()> {
         let (after_index, through_index) =
             (spans[0].after_index, spans[spans.len() - 1].through_index);
         assert_eq!(after_index, self.header.through_index, "a chunk's spans are consecutive");
         let stream_count = spans.iter().map(|span| span.count_streams()).max().unwrap_or(0);
         let streams = (0..stream_count as u32).map(StreamId);
-        if allows_table && let Some((directory, tiles)) = pack_trades(spans) {
+        if let Some((directory, tiles)) = pack_trades(spans) {
             let directory = self.compress_block(&directory, through_index)?;
             let tiles = append_block(&mut self.file, &tiles, tiles.len(), through_index)?;
             self.blocks.write().tables.push(Table { after_index, directory, tiles });
@@ -86,7 +82,7 @@ impl ChunkWriter {
         Ok(())
     }
 
-    /// Writes the frames of `stream` as blocks of format 1.
+    /// Writes the frames of `stream` as plain blocks, for spans without trades to pack.
     fn append_frames(&mut self, spans: &[Arc<Span>], stream: StreamId) -> Result<()> {
         let mut page = HistoryPage::begin_after(spans[0].after_index);
         for span in spans {

@@ -43,12 +43,11 @@ fn build_spans(entries: &[EntryEvents]) -> [Arc<Span>; 1] {
     [Arc::new(span)]
 }
 
-/// Writes `entries` as one chunk, in format 2 from `first_packed_index` on. Compares every stream
+/// Writes `entries` as one chunk. Compares every stream
 /// with its events, before and after the seal. Returns the chunk's length and its events' digest.
 fn check_round_trip(
     entries: &[EntryEvents],
     spill_bytes: usize,
-    first_packed_index: LogIndex,
     has_implicit_trades: fn(LogIndex) -> bool,
 ) -> (u64, Digest) {
     let environment = Environment::in_memory(&MemoryFileSystem::new(0), 0);
@@ -58,9 +57,6 @@ fn check_round_trip(
     let (handle, streams) = (history.get_handle(), encode_streams(entries));
     let through_index = entries.len() as LogIndex;
     for (log_index, events) in (1..).zip(entries) {
-        if log_index == first_packed_index {
-            handle.enable_format_2();
-        }
         history.append(log_index, &encode_events(events, has_implicit_trades(log_index))).unwrap();
     }
     let check_streams = |read_page: &dyn Fn(StreamId, LogIndex, usize) -> HistoryPage| {
@@ -91,8 +87,8 @@ async fn streams_keep_their_bytes_in_either_format_and_across_the_change() {
         let (irregularity, max_row_count) = ([0.0, 0.02, 0.3][seed % 3], [2, 60][seed % 2]);
         let entries = Generator::new(seed as u64, irregularity).generate_entries(30, max_row_count);
         assert!(pack_trades(&build_spans(&entries)).is_some());
-        let digests = [0, 1, 15]
-            .map(|index| check_round_trip(&entries, 1000 << (seed / 2), index, |_| true).1);
+        let digests = [|_| false, |_| true, |log_index| log_index >= 15]
+            .map(|is_implicit| check_round_trip(&entries, 1000 << (seed / 2), is_implicit).1);
         assert_eq!(digests, [digests[0]; 3]);
     }
 }
@@ -100,7 +96,7 @@ async fn streams_keep_their_bytes_in_either_format_and_across_the_change() {
 #[tokio::test]
 async fn ordinary_trade_takes_less_than_its_signed_row() {
     let mut generator = Generator::new(0, 0.0);
-    let (length, _) = check_round_trip(&generator.generate_entries(40, 200), 8 << 20, 1, |_| true);
+    let (length, _) = check_round_trip(&generator.generate_entries(40, 200), 8 << 20, |_| true);
     let bytes_per_trade = length / (generator.next_number - (1 << 28));
     assert!(bytes_per_trade <= 20, "{bytes_per_trade}");
 }
@@ -115,7 +111,7 @@ async fn explicit_trade_events_are_stored_as_given_beside_implicit_ones() {
                 terms.amount += 1;
             }
         }
-        check_round_trip(&entries, 1000 << seed, 1, |log_index| log_index % 2 == 1);
+        check_round_trip(&entries, 1000 << seed, |log_index| log_index % 2 == 1);
     }
 }
 

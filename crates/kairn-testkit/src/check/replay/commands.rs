@@ -137,9 +137,7 @@ impl Replay {
     /// Checks that the last command was superseded if, and only if, a later one had applied.
     pub(super) fn check_order(&mut self, command: &Command, outcome: &Outcome) {
         let is_applied = matches!(outcome, Outcome::Applied(_));
-        if !self.has_rules_4()
-            || !is_applied && *outcome != Outcome::Rejected(Rejection::Superseded)
-        {
+        if !is_applied && *outcome != Outcome::Rejected(Rejection::Superseded) {
             return;
         }
         let subjects = list_subjects(command);
@@ -259,7 +257,7 @@ impl Replay {
                 self.account.update_holding(asset, |holding| holding.standing_cap = 0);
             }
             // Every batch authorisation of a workload is automatic.
-            Command::ReportFundingEnabled { is_enabled } if self.has_rules_4() => {
+            Command::ReportFundingEnabled { is_enabled } => {
                 self.is_funding_stopped = !is_enabled;
                 self.awaits_resumption &= !is_enabled;
                 for batch in self.open_batches.values_mut().filter(|_| !is_enabled) {

@@ -72,8 +72,6 @@ pub struct MemberHistory {
     /// The trades that it received under trust after such a loss, and whether each was unmatched anyway.
     pub trusted_receipts: FxHashMap<TradeNumber, bool>,
 
-    /// The batch whose `Freeze` made rules 4 active, or batch 0 if the genesis has them.
-    pub first_rules_4_batch: Option<BatchId>,
     /// From batch 1.
     pub batches: Vec<MemberBatch>,
     /// From each log index on: the last settled batch, and the account's fingerprint.
@@ -153,13 +151,11 @@ struct Replay {
 
 /// Replays the events in `pages`, up to the first batch that closes and does not settle in them.
 pub fn replay_stream(
-    genesis: &Genesis,
     member: MemberId,
     pages: Vec<Bytes>,
     suspensions: &[Suspension],
 ) -> anyhow::Result<(MemberHistory, Verdict)> {
     let mut replay = Replay { member, ..Replay::default() };
-    replay.history.first_rules_4_batch = (genesis.rules_version >= RULES_4).then_some(BatchId(0));
     replay.verdict.subject = format!("member {member}");
     let mut suspensions = suspensions.iter().peekable();
     // Debits are reserved when funding closes, but the stream only names them at settlement. So
@@ -262,9 +258,7 @@ impl Replay {
                     }
                 }
             }
-            Event::RulesActivated { .. } => {
-                self.history.first_rules_4_batch.get_or_insert(self.last_frozen.next());
-            }
+            Event::RulesActivated { .. } => {}
             Event::PermissionsReset => {
                 (self.is_recovering, self.is_funding_stopped) = (true, true);
                 (self.awaits_resumption, self.reset_index) = (true, self.last_position.0);
@@ -284,10 +278,6 @@ impl Replay {
             _ => {}
         }
         Ok(())
-    }
-
-    fn has_rules_4(&self) -> bool {
-        self.history.first_rules_4_batch.is_some()
     }
 
     fn get_last_settled(&self) -> BatchId {

@@ -32,9 +32,7 @@ impl Replay {
         let (mut numbers, summary) = std::mem::take(&mut self.collected);
         let batch = MemberBatch {
             summary,
-            omits_backlog: self.has_rules_4()
-                && call.carried.is_none()
-                && self.iter_eligible_trades().next().is_some(),
+            omits_backlog: call.carried.is_none() && self.iter_eligible_trades().next().is_some(),
             has_unsettled_predecessor: batch_id != settled.next(),
             ..MemberBatch::default()
         };
@@ -52,8 +50,7 @@ impl Replay {
         self.open_batches.insert(batch_id, OpenBatch { call, trades, batch, authorisation: None });
     }
 
-    /// Returns the trades that rolled out of a settled batch and may settle. Under rules 3, a closed
-    /// batch keeps the trades that it retried until it settles.
+    /// Returns the trades that rolled out of a settled batch and may settle.
     fn iter_eligible_trades(&self) -> impl Iterator<Item = Trade> {
         let eligible = self.pending.values().filter(|it| {
             it.rolled_batch.is_some_and(|batch_id| batch_id <= self.get_last_settled())

@@ -2,15 +2,13 @@
 
 use std::{hash::Hash, path::PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use compact_str::{CompactString, ToCompactString};
 use kairn_member::api::{
     ApiClient,
     types::{SubmissionStatus, TradeResult, U64},
 };
-use kairn_protocol::{
-    ParseError, TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date, parse_trade_id,
-};
+use kairn_protocol::{TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date, parse_trade_id};
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
@@ -23,8 +21,6 @@ use crate::{
 
 /// The most rows in the text output. `--json` has them all.
 const MAX_LISTED_ROWS: usize = 20;
-/// The node looks up each padded id, and has only seconds for those of one request.
-const MAX_PADDED_IDS_PER_REQUEST: usize = 1000;
 const MISSING_DATE_MESSAGE: &str = "the row has no trade_date; add that column, or pass \
     --trade-date YYYY-MM-DD, which must be the same if the file is submitted again";
 
@@ -82,14 +78,10 @@ pub async fn submit_trades(
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
     let parse_row = move |row: Row| parse_trade(row, default_date.as_ref());
     let Records { rows: trades, lines, totals } = file.read_records(&node.currency, parse_row)?;
-    if let Some((index, error)) = find_misspelled_id(client, &trades).await {
-        bail!("{}, line {}: trade_id {error}", args.file.display(), lines[index]);
-    }
     let get_flag =
         |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
     let mut results = Vec::new();
-    let runs = trades.chunk_by(|left, right| get_flag(left) == get_flag(right));
-    for trades in runs.flat_map(|run| split_at_padded_ids(run, |trade| &trade.trade_id)) {
+    for trades in trades.chunk_by(|left, right| get_flag(left) == get_flag(right)) {
         let request = client.submit_trades_with_flag(trades, get_flag(&trades[0]));
         results.append(
             &mut request.await.context("not every row was answered; submit the file again")?,
@@ -115,33 +107,6 @@ pub async fn submit_trades(
         DefiniteFailure(format!("{} of {row_count} trades were rejected", report.rejected))
     );
     Ok(())
-}
-
-fn is_padded(trade_id: &TradeId) -> bool {
-    trade_id.as_bytes() != trade_id.as_bytes().trim_ascii()
-}
-
-/// Splits `rows` into slices with at most [`MAX_PADDED_IDS_PER_REQUEST`] padded ids.
-fn split_at_padded_ids<T>(rows: &[T], get_id: fn(&T) -> &TradeId) -> impl Iterator<Item = &[T]> {
-    let mut padded_count = 0;
-    rows.split_inclusive(move |row| {
-        is_padded(get_id(row)) && {
-            padded_count += 1;
-            padded_count % MAX_PADDED_IDS_PER_REQUEST == 0
-        }
-    })
-}
-
-/// Returns the first of `trades` with a padded id, which only release 0.4.0 accepted, unless the network
-/// has it. Refusing such a repeat would make its sender correct the id, which gives a second trade.
-async fn find_misspelled_id(
-    client: &ApiClient,
-    trades: &[TradeRow],
-) -> Option<(usize, ParseError)> {
-    let index = trades.iter().position(|trade| is_padded(&trade.trade_id))?;
-    let TradeRow { trade_id, date_text, .. } = &trades[index];
-    client.get_trade(trade_id.as_str(), Some(date_text)).await.err()?;
-    Some((index, parse_trade_id(trade_id.as_str()).err()?))
 }
 
 /// It has the JSON form of a `TradeRequest`, and no field of a valid row allocates.
@@ -192,9 +157,7 @@ fn parse_trade(
         text => (row.parse_field(TRADE_DATE, parse_trade_date)?, text.into()),
     };
     // Unlike the other fields, the id is not trimmed: that could merge two ids.
-    let trade_id = TradeId::new(row.get_bytes(TRADE_ID))
-        .filter(is_padded)
-        .map_or_else(|| parse_trade_id(&String::from_utf8_lossy(row.get_bytes(TRADE_ID))), Ok)
+    let trade_id = parse_trade_id(&String::from_utf8_lossy(row.get_bytes(TRADE_ID)))
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     // The BIC is sent as written, because rules 1 to 3 could admit its two forms as two members.
     let read_bic = |column| row.parse_field(column, |text| parse_bic(text).map(|_| text.into()));
@@ -246,20 +209,4 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
         ),
     };
     format!("{table}{totals}\n{counts}, {unknown} unknown{note}{hold_note}")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_padded_ids_end_a_request() {
-        for (ids, expected) in
-            [([b"T1", b"T2"], &[5000][..]), ([b"T1", b"T "], &[2000, 2000, 1000])]
-        {
-            let rows = ids.map(|id| TradeId::new(id).unwrap()).repeat(2500);
-            let lengths = Vec::from_iter(split_at_padded_ids(&rows, |id| id).map(<[_]>::len));
-            assert_eq!(lengths, expected);
-        }
-    }
 }

@@ -1,15 +1,16 @@
 //! `kairn deposit`: an issuer credits its own assets to members.
 
-mod journal;
+mod legacy;
 mod rows;
 mod sender;
-mod unreferenced;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use kairn_client::{ClientError, DirectoryCache};
-use kairn_protocol::{Principal, RULES_4, Rejection, is_valid_isin, parse_deposit_reference};
+use kairn_protocol::{
+    Capability, Principal, Rejection, Rules, is_valid_isin, parse_deposit_reference,
+};
 use serde_json::json;
 
 use crate::{
@@ -49,7 +50,7 @@ pub struct DepositArgs {
     /// Credit a new reference even if it equals a deposit from before rules 4 that is not in the journal
     #[arg(long)]
     new: bool,
-    /// The file that stores the references until rules 4 are active [default: beside the key]
+    /// The file in which an earlier release stored references before rules 4 [default: beside the key]
     #[arg(long, env = "KAIRN_DEPOSIT_JOURNAL", value_name = "FILE")]
     journal: Option<PathBuf>,
     #[command(flatten)]
@@ -109,9 +110,9 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let journal_file = args.journal.unwrap_or_else(|| key_file.with_file_name(journal_name));
     let mut sender = Sender::new(&client, directory.clone(), create_client, &journal_file).await?;
     sender.is_identified_by_sequence = args.sequence.is_some() && !has_references;
-    sender.refuses_possible_repeats =
-        !args.new && args.session.network.load_network()?.genesis.rules_version < RULES_4;
-    let command_count = deposits.len().div_ceil(sender.get_rows_per_command());
+    let genesis_rules = Rules::new(args.session.network.load_network()?.genesis.rules_version);
+    sender.refuses_possible_repeats = !args.new && !genesis_rules.has(Capability::RequestKeys);
+    let command_count = deposits.len().div_ceil(sender::MAX_ROWS_PER_COMMAND);
     let sequence = match args.sequence {
         Some(sequence) => sequence,
         None => client.reserve_sequences(command_count as u64).await?,

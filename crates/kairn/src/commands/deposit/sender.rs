@@ -1,30 +1,26 @@
-//! Sends deposits in commands, so that each reference is credited once under any rules.
+//! Sends deposits in commands, so that each reference is credited once.
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, bail};
 use kairn_client::{Client, ClientError, Directory};
 use kairn_protocol::{
-    Command, Outcome, RULES_4, Receipt, ReferencedDeposit, Rejection,
-    limits::{MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_DEPOSIT_REFERENCE_BYTES},
+    Capability, Command, Outcome, Receipt, ReferencedDeposit, Rejection,
+    limits::{MAX_COMMAND_BYTES, MAX_DEPOSIT_REFERENCE_BYTES},
 };
 
-use super::{
-    journal::{Entry, Journal},
-    unreferenced::UnreferencedDeposits,
-};
+use super::legacy::{Journal, UnreferencedDeposits};
 use crate::{
-    exit::DefiniteFailure,
-    session::{ClientFactory, find_network_view},
+    commands::operator::rules::require_capability, exit::DefiniteFailure, session::ClientFactory,
 };
 
 /// The other fields of a row take fewer bytes than the longest reference.
-const MAX_REFERENCED_ROWS: usize = MAX_COMMAND_BYTES / (2 * MAX_DEPOSIT_REFERENCE_BYTES);
+pub(super) const MAX_ROWS_PER_COMMAND: usize =
+    MAX_COMMAND_BYTES / (2 * MAX_DEPOSIT_REFERENCE_BYTES);
 
 pub(super) struct Sender<'a> {
     client: &'a Client,
-    has_ledger_references: bool,
-    /// From rules 4, it serves only for the deposits that preceded the activation.
+    /// Present if this machine made deposits before rules 4.
     journal: Option<Journal>,
     /// No command from this sequence on had applied before this run.
     first_free_sequence: u64,
@@ -48,11 +44,9 @@ impl<'a> Sender<'a> {
         create_client: ClientFactory,
         journal_file: &Path,
     ) -> anyhow::Result<Self> {
-        let network = find_network_view(client).await?;
-        let has_ledger_references = network.as_ref().is_some_and(|it| it.rules_version >= RULES_4);
-        let history_epoch = network.and_then(|mut it| it.epochs.pop()).unwrap_or_default().id;
-        let needs_journal = !has_ledger_references || journal_file.try_exists()?;
-        let journal = needs_journal
+        let mut network = require_capability(client, Capability::RequestKeys).await?;
+        let history_epoch = network.epochs.pop().unwrap_or_default().id;
+        let journal = (journal_file.try_exists()?)
             .then(|| Journal::open(journal_file, directory, create_client, history_epoch))
             .transpose();
         let journal = journal.with_context(|| {
@@ -60,7 +54,6 @@ impl<'a> Sender<'a> {
         })?;
         Ok(Self {
             client,
-            has_ledger_references,
             journal,
             first_free_sequence: client.get_identity().await?.next_sequence,
             is_identified_by_sequence: false,
@@ -71,10 +64,6 @@ impl<'a> Sender<'a> {
         })
     }
 
-    pub(super) fn get_rows_per_command(&self) -> usize {
-        if self.has_ledger_references { MAX_REFERENCED_ROWS } else { MAX_COMMAND_ITEMS }
-    }
-
     /// Sends `rows` in order, under consecutive sequences. The `row` of a
     /// [`Rejection::ReferenceReused`] counts from `finished_count`.
     pub(super) async fn send_rows(
@@ -82,7 +71,7 @@ impl<'a> Sender<'a> {
         rows: &[ReferencedDeposit],
         first_sequence: u64,
     ) -> anyhow::Result<()> {
-        for (chunk, sequence) in rows.chunks(self.get_rows_per_command()).zip(first_sequence..) {
+        for (chunk, sequence) in rows.chunks(MAX_ROWS_PER_COMMAND).zip(first_sequence..) {
             let mut duplicates = self.send_chunk(chunk, sequence, rows).await?;
             duplicates.sort_unstable();
             self.duplicate_indexes.extend(duplicates.iter().map(|it| self.finished_count + it));
@@ -105,8 +94,8 @@ impl<'a> Sender<'a> {
                     None => Vec::new(),
                 };
                 empty.insert(UnreferencedDeposits::read(self.client, &known).await.context(
-                    "cannot compare the deposit with those before rules 4, which needs two replicas of \
-                     release 0.5.0 or later; repeat it once they serve",
+                    "cannot compare the deposit with those before rules 4, which needs two replicas; \
+                     repeat it once they serve",
                 )?)
             }
         };
@@ -124,12 +113,11 @@ impl<'a> Sender<'a> {
 
     /// The ledger's references make a new sequence safe.
     fn may_change_sequence(&self, rejection: &Rejection) -> bool {
-        self.has_ledger_references
-            && match rejection {
-                Rejection::SequenceOutsideWindow { .. } => true,
-                Rejection::SequenceReused { .. } => !self.is_identified_by_sequence,
-                _ => false,
-            }
+        match rejection {
+            Rejection::SequenceOutsideWindow { .. } => true,
+            Rejection::SequenceReused { .. } => !self.is_identified_by_sequence,
+            _ => false,
+        }
     }
 
     /// Returns the indexes of the rows that a command with another sequence had credited.
@@ -162,9 +150,7 @@ impl<'a> Sender<'a> {
             }
             _ => sequence,
         };
-        let journal = self.journal.as_mut().filter(|_| !self.has_ledger_references);
-        let entry = journal.map(|it| it.append_entry(sequence, rows.clone())).transpose()?;
-        let command = entry.as_ref().map_or(Command::DepositOnce(rows), Entry::to_command);
+        let command = Command::DepositOnce(rows);
         let mut result = match self.client.submit_with_sequence(&command, sequence).await? {
             Outcome::Rejected(rejection) if self.may_change_sequence(&rejection) => {
                 self.client.execute(&command).await
@@ -176,9 +162,6 @@ impl<'a> Sender<'a> {
         }
         if let Receipt::Deposits { duplicate_rows } = result? {
             duplicates.extend(duplicate_rows.iter().map(|row| indexes[*row as usize]));
-        }
-        if let (Some(journal), Some(entry)) = (&mut self.journal, entry) {
-            journal.record_applied_entry(entry)?;
         }
         Ok(duplicates)
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use kairn_api::load_toml;
 use kairn_client::{Client, Directory, DirectoryCache};
 use kairn_protocol::{
-    AuditorId, BatchId, Command, IssuerId, RULES_4, Receipt, limits::MAX_COMMAND_ITEMS,
+    AuditorId, BatchId, Capability, Command, IssuerId, Receipt, Rules, limits::MAX_COMMAND_ITEMS,
     normalize_bic, parse_isin,
 };
 use kairn_table::Row;
@@ -146,7 +146,7 @@ pub async fn check_member_rules(client: &Client, bic: &str) -> anyhow::Result<()
     let directory = DirectoryCache::default().refresh(client).await?;
     let member = resolve_member(&directory, bic)?;
     ensure!(
-        version < RULES_4
+        !Rules::new(version).has(Capability::MemberRulesReports)
             || !directory.is_suspended(member)
             || client.get_node(member).await?.reported_rules >= version,
         "{bic} has not reported rules {version}, and an older node stops under them; upgrade and \

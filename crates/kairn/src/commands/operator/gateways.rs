@@ -52,7 +52,7 @@ pub async fn run(client: &Client, command: GatewayCommand, output: Output) -> an
             (id, "removed", Command::RemoveGateway { gateway: GatewayId(id) })
         }
     };
-    super::rules::require_rules_4(client, |_| false).await?;
+    super::rules::require_capability(client, kairn_protocol::Capability::Gateways).await?;
     client.execute(&command).await?;
     output.print(&json!({ "id": id }), || format!("{verb} gateway {id}"))
 }

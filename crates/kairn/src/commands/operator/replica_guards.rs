@@ -1,7 +1,7 @@
 //! The checks that precede a change of the replica set.
 
 use anyhow::{bail, ensure};
-use kairn_client::{Client, ClientError};
+use kairn_client::Client;
 use kairn_protocol::{
     Answer, BatchId, Query, ReplicaId, ReplicaInfo, ReplicaSetView, StorageStatus, count_copies,
     partition_batches,
@@ -22,37 +22,28 @@ pub(super) struct ReplicaSet {
     /// With the addresses at which the client calls them, which may be newer than the ledger's.
     called_replicas: Vec<ReplicaInfo>,
     view: ReplicaSetView,
-    /// No replica has answered `Query::ReplicaSet`.
-    is_outdated: bool,
 }
 
 impl ReplicaSet {
     /// Fails if the ledger cannot be read, because the network file may list other replicas.
     pub async fn fetch(client: &Client) -> anyhow::Result<Self> {
         let replicas = fetch_replicas(client).await?;
-        let (view, is_outdated) = match client.query(&Query::ReplicaSet).await {
-            Ok(Answer::ReplicaSet(view)) => (view, false),
-            // Release 0.5.0 lacks the query. The signers are then taken to be the replicas.
-            Ok(_) | Err(ClientError::InvalidRequest(_)) => {
-                let signers = Vec::from_iter(replicas.iter().map(|replica| replica.id));
-                (ReplicaSetView { signer_sets: vec![signers], ..ReplicaSetView::default() }, true)
-            }
-            Err(error) => return Err(error.into()),
+        let Answer::ReplicaSet(view) = client.query(&Query::ReplicaSet).await? else {
+            anyhow::bail!("the replica did not answer with its replica set");
         };
         Ok(Self {
             status: query_replicas(client, replicas.clone()).await,
             called_replicas: client.list_replicas(),
             replicas,
             view,
-            is_outdated,
         })
     }
 
-    /// Returns whether the ledger has `new` instead of `old`. Release 0.5.0 lists no removed replica.
+    /// Returns whether the ledger has `new` instead of `old`.
     pub fn is_replaced(&self, old: ReplicaId, new: &ReplicaInfo) -> bool {
         self.replicas.contains(new)
             && self.replicas.iter().all(|replica| replica.id != old)
-            && (self.is_removed(old) || self.is_outdated)
+            && self.is_removed(old)
     }
 
     pub fn is_removed(&self, id: ReplicaId) -> bool {
@@ -92,8 +83,7 @@ impl MajorityGuard {
             return Ok(replica_count);
         }
         // The ledger rejects such a removal, so the messages below must not recommend --force.
-        for signers in set.view.signer_sets.iter().filter(|_| removed.is_some() && !set.is_outdated)
-        {
+        for signers in set.view.signer_sets.iter().filter(|_| removed.is_some()) {
             let remaining_count = replicas.iter().filter(|it| signers.contains(&it.id)).count();
             ensure!(
                 remaining_count > signers.len() / 2,

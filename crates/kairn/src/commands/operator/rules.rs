@@ -8,15 +8,14 @@ use kairn_client::{Client, ClientError};
 use kairn_ledger::validate_parameters;
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4, RULES_5,
-    Rejection, Rules,
+    Answer, BatchId, Capability, Command, MemberId, NetworkView, Parameters, Query, Rejection,
+    Rules,
 };
 use serde_json::json;
 
 use crate::{
     exit::DefiniteFailure,
     output::{Output, format_fields, format_time},
-    session::find_network_view,
 };
 
 const MAX_CONCURRENT_QUERIES: usize = 32;
@@ -37,9 +36,6 @@ pub struct ParametersArgs {
     /// The most new trades in a batch
     #[arg(long, value_name = "N")]
     max_batch_trades: Option<u32>,
-    /// Before rules 4: the most rolled trades that one batch retries
-    #[arg(long, value_name = "N")]
-    max_retry_trades: Option<u32>,
     /// The most rolled trades of one submitter. A quarter of it limits the unsettled trades with one
     /// counterparty
     #[arg(long, value_name = "N")]
@@ -86,7 +82,7 @@ pub async fn update_parameters(
         funding_timeout_ms: args.funding_timeout_ms.unwrap_or(current.funding_timeout_ms),
         is_readmission_enabled: args.readmission.unwrap_or(current.is_readmission_enabled),
         max_batch_trades: args.max_batch_trades.unwrap_or(current.max_batch_trades),
-        max_retry_trades: args.max_retry_trades.unwrap_or(current.max_retry_trades),
+        max_retry_trades: current.max_retry_trades,
         max_pending_trades: args.max_pending_trades.unwrap_or(current.max_pending_trades),
         retention_days: args.retention_days.unwrap_or(current.retention_days),
         max_clock_step_ms: args
@@ -132,20 +128,28 @@ pub async fn set_schedule(
     })
 }
 
-/// Fails unless rules 4 are active, or `is_exempt`. The ledger would only say "malformed".
-pub async fn require_rules_4(
+/// Fails unless the active rules have `capability`, which a restored network can lack. The ledger would
+/// only say "malformed".
+pub async fn require_capability(
     client: &Client,
-    is_exempt: impl FnOnce(&NetworkView) -> bool,
+    capability: Capability,
 ) -> anyhow::Result<NetworkView> {
-    match find_network_view(client).await? {
-        Some(network) if network.rules_version >= RULES_4 || is_exempt(&network) => Ok(network),
-        _ => bail!("this command needs rules 4; see `kairn operator activate-rules`"),
-    }
+    let network = client.get_network().await?;
+    ensure!(
+        Rules::new(network.rules_version).has(capability),
+        DefiniteFailure(format!(
+            "this command needs rules {}; see `kairn operator activate-rules`",
+            capability.first_rules()
+        ))
+    );
+    Ok(network)
 }
 
 pub async fn set_paused(client: &Client, is_paused: bool, output: Output) -> anyhow::Result<()> {
-    let is_restored = |network: &NetworkView| network.epochs.len() > 1;
-    require_rules_4(client, is_restored).await?;
+    // A restored network can pause under any rules.
+    if client.get_network().await?.epochs.len() <= 1 {
+        require_capability(client, Capability::Pause).await?;
+    }
     client.execute(&Command::SetPaused { is_paused }).await?;
     let text = match is_paused {
         true => "settlement is paused; a batch whose funding has closed still settles",
@@ -156,14 +160,15 @@ pub async fn set_paused(client: &Client, is_paused: bool, output: Output) -> any
 
 pub async fn allow_withdrawals(client: &Client, output: Output) -> anyhow::Result<()> {
     // Earlier rules do not block them.
-    if find_network_view(client).await?.is_some_and(|network| network.rules_version >= RULES_5) {
+    if Rules::new(client.get_network().await?.rules_version).has(Capability::PermissionReset) {
         client.execute(&Command::AllowWithdrawals).await?;
     }
     output.print(&json!({}), || "members can withdraw".to_owned())
 }
 
 pub async fn rewind_clock(client: &Client, output: Output) -> anyhow::Result<()> {
-    let NetworkView { time_ms, .. } = require_rules_4(client, |_| false).await?;
+    let NetworkView { time_ms, .. } =
+        require_capability(client, Capability::ReversibleClock).await?;
     client.execute(&Command::RewindClock).await?;
     output.print(&json!({ "ledger_time_ms": time_ms }), || {
         format!(
@@ -188,12 +193,13 @@ async fn list_outdated_members(client: &Client, version: u32) -> Result<Vec<Stri
         .await
 }
 
-/// Returns the first batch and the version of the newest rules, active or not, if the replica tells them.
+/// Returns the first batch and the version of the newest rules, active or not.
 pub async fn find_last_activation(client: &Client) -> Result<Option<(BatchId, u32)>, ClientError> {
-    match client.query(&Query::Activations).await {
-        Ok(Answer::Activations(activations)) => Ok(activations.last().copied()),
-        Ok(_) | Err(ClientError::InvalidRequest(_)) => Ok(None),
-        Err(error) => Err(error),
+    match client.query(&Query::Activations).await? {
+        Answer::Activations(activations) => Ok(activations.last().copied()),
+        answer => {
+            Err(ClientError::InvalidResponse(format!("expected activations, got {answer:?}")))
+        }
     }
 }
 
@@ -202,7 +208,7 @@ pub async fn activate_rules(
     ActivateRulesArgs { version, first_batch }: ActivateRulesArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    // The ledger cannot check this: release 0.5.0 would replay the activation with another outcome.
+    // The ledger cannot check this: a logged activation must replay with the same outcome.
     validate_parameters(&get_parameters(client).await?, Rules::new(version)).map_err(|cause| {
         anyhow::anyhow!("under rules {version}, {cause}; change it with `operator parameters`")
     })?;
@@ -213,7 +219,7 @@ pub async fn activate_rules(
     };
     let result = client.execute(&Command::ActivateRules { version, first_batch }).await;
     if let Err(rejection @ ClientError::Rejected(_)) = &result
-        && version >= RULES_4
+        && Rules::new(version).has(Capability::MemberRulesReports)
         && let Ok(bics) = list_outdated_members(client, version).await
         && !bics.is_empty()
     {
@@ -261,7 +267,7 @@ async fn wait_for_freeze(client: &Client, batch_id: BatchId) -> anyhow::Result<b
             return Ok(true);
         };
         let close_ms = pipeline.next_close_ms.unwrap_or(u64::MAX).max(environment.get_time_ms());
-        let is_paused = find_network_view(client).await?.is_some_and(|view| view.is_paused);
+        let is_paused = client.get_network().await?.is_paused;
         if is_paused || close_ms.saturating_add(earlier_count * interval_ms) > deadline_ms {
             return Ok(false);
         }

@@ -1,9 +1,9 @@
-//! The operator pauses settlement, rewinds the clock and activates rules 4.
+//! The operator pauses settlement, rewinds the clock and activates rules.
 
 use std::{process::Stdio, time::Duration};
 
 use kairn_api::NetworkConfig;
-use kairn_protocol::DAY_MS;
+use kairn_protocol::{DAY_MS, RULES_VERSION};
 
 use crate::fixture::*;
 
@@ -19,10 +19,19 @@ impl Workspace {
         Self::start_configured_network(|workspace| workspace.set_genesis_rules(rules_version))
     }
 
-    pub fn start_trading_network_with_rules(rules_version: u32) -> Self {
-        Self::start_configured_trading_network(|workspace| {
-            workspace.set_genesis_rules(rules_version)
-        })
+    /// Starts a member node that waits for the activation of its rules.
+    pub fn start_waiting_member(&mut self, bic: &str) {
+        self.start_node(&format!("members/{bic}"), "member");
+        self.wait_for_log(&format!("members/{bic}"), "waits until the operator runs");
+    }
+
+    /// Starts both member nodes and the batches, and returns once the newest rules are active.
+    pub fn activate_newest_rules(&mut self) {
+        [BUYER, SELLER].iter().for_each(|bic| self.start_waiting_member(bic));
+        self.start_batches();
+        self.wait_until(&format!("operator activate-rules {RULES_VERSION}"), |it| {
+            it["is_active"] == true
+        });
     }
 }
 
@@ -79,7 +88,8 @@ fn rewind_clock_lets_a_ledger_that_is_ahead_accept_the_current_date() {
 
 #[test]
 fn activate_rules_names_the_members_that_have_not_reported() {
-    let workspace = Workspace::start_trading_network_with_rules(3);
+    let mut workspace = Workspace::start_network_with_rules(3);
+    [BUYER, SELLER].iter().for_each(|bic| workspace.start_waiting_member(bic));
     for command in ["pause", "resume", "rewind-clock"] {
         workspace.expect_error(&format!("operator {command}"), 1, "needs rules 4");
     }
@@ -104,7 +114,7 @@ fn activate_rules_names_the_members_that_have_not_reported() {
 #[test]
 fn an_activation_reports_its_true_batch_and_keeps_an_outdated_member_suspended() {
     let mut workspace = Workspace::start_network_with_rules(3);
-    workspace.start_member(BUYER);
+    workspace.start_waiting_member(BUYER);
     workspace.get_text(&format!("operator suspend {SELLER}"));
     workspace.wait_until("operator activate-rules 4 --first-batch 5", |_| true);
     let postponement = "operator activate-rules 4 --first-batch 9";
@@ -118,35 +128,8 @@ fn an_activation_reports_its_true_batch_and_keeps_an_outdated_member_suspended()
 
     let reinstatement = format!("operator reinstate {SELLER}");
     workspace.expect_error(&reinstatement, 1, "has not reported rules 4");
-    workspace.start_member(SELLER);
+    workspace.start_waiting_member(SELLER);
     workspace.wait_until(&reinstatement, |_| true);
-}
-
-#[test]
-fn a_member_whose_node_claimed_an_epoch_is_reinstated_under_rules_4_without_a_report() {
-    use kairn_protocol::{Command, NodeEpoch, NodeId, SignedCommand};
-
-    let workspace = Workspace::start_network_with_rules(3);
-    for bic in [BUYER, SELLER] {
-        workspace.get_text(&format!("operator suspend {bic}"));
-    }
-    workspace.wait_until("operator activate-rules 4", |_| true);
-    workspace.start_batches();
-    workspace.wait_until("batch", |batch| batch["certificate"]["result"]["rules_version"] == 4);
-    let network = NetworkConfig::load(&workspace.get_path("network/network.toml")).unwrap();
-    let key =
-        kairn_api::load_key(&workspace.get_path(&format!("network/members/{SELLER}/key.pem")));
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = kairn_client::Client::new_tls(&network, key.unwrap());
-        let claim = Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: 1 };
-        let (signer, sequence) =
-            (client.get_principal().await.unwrap(), NodeEpoch(1).claim_sequence());
-        let claim =
-            SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
-        client.submit(claim).await.unwrap();
-    });
-    workspace.expect_error(&format!("operator reinstate {BUYER}"), 1, "has not reported rules 4");
-    workspace.get_text(&format!("operator reinstate {SELLER}"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Makes a reference apply once under rules 1 to 3, whose ledger stores no references.
+//! Reads the references that releases 0.5.0 and 0.6.0 stored under rules 1 to 3.
 //!
-//! Each command is written here before it is sent, and again once it has applied. A repeat relies
+//! They wrote each command here before they sent it. A repeat relies
 //! on no stored outcome. It first cancels the earlier command, by consuming its sequence. If that is
 //! consumed already, sending the command again gives the ledger's own answer.
 
@@ -41,7 +41,7 @@ impl Names {
 
 /// One line of the file, as JSON.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Entry {
+struct Entry {
     sequence: u64,
     rows: Vec<ReferencedDeposit>,
     names: Names,
@@ -51,13 +51,13 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn to_command(&self) -> Command {
+    fn to_command(&self) -> Command {
         Command::Deposit(self.rows.iter().map(|row| row.deposit).collect())
     }
 }
 
 /// The entries of earlier runs. It holds an exclusive lock on its file.
-pub(super) struct Journal {
+pub struct Journal {
     file: File,
     directory: Arc<Directory>,
     create_client: ClientFactory,
@@ -70,15 +70,14 @@ pub(super) struct Journal {
 }
 
 impl Journal {
-    pub(super) fn open(
+    pub fn open(
         path: &Path,
         directory: Arc<Directory>,
         create_client: ClientFactory,
         history_epoch: HistoryEpochId,
     ) -> anyhow::Result<Self> {
-        let mut file = File::options().read(true).append(true).create(true).open(path)?;
+        let mut file = File::options().read(true).append(true).open(path)?;
         file.lock()?;
-        File::open(path.canonicalize()?.parent().context("the path has no parent")?)?.sync_all()?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         // The command of an incomplete last line was never sent.
@@ -100,25 +99,10 @@ impl Journal {
         })
     }
 
-    /// Durably records `rows`, and returns the entry to send under `sequence`.
-    pub(super) fn append_entry(
-        &mut self,
-        sequence: u64,
-        rows: Vec<ReferencedDeposit>,
-    ) -> anyhow::Result<Entry> {
-        let names = Names::from_rows(&self.directory, &rows).context("a row has an unknown id")?;
-        let entry = Entry { sequence, rows, names, applied_epoch: None };
-        self.write_entry(&entry)?;
-        Ok(entry)
-    }
-
     /// Records that the command of `entry` has applied, which the ledger reports only for a while.
-    pub(super) fn record_applied_entry(&mut self, entry: Entry) -> anyhow::Result<()> {
-        self.write_entry(&Entry { applied_epoch: Some(self.history_epoch), ..entry })
-    }
-
-    fn write_entry(&mut self, entry: &Entry) -> anyhow::Result<()> {
-        let line = serde_json::to_string(entry)? + "\n";
+    fn record_applied_entry(&mut self, entry: Entry) -> anyhow::Result<()> {
+        let entry = Entry { applied_epoch: Some(self.history_epoch), ..entry };
+        let line = serde_json::to_string(&entry)? + "\n";
         let result = self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data());
         result.context("cannot write the deposit journal")
     }
@@ -126,7 +110,7 @@ impl Journal {
     /// Maps the index of each of `rows` that an earlier run's command credits to that command's
     /// sequence. A command that had not applied, or that a restore lost, is cancelled, and its
     /// references are forgotten.
-    pub(super) async fn find_credited_rows(
+    pub async fn find_credited_rows(
         &mut self,
         rows: &[ReferencedDeposit],
     ) -> Result<BTreeMap<usize, u64>, ClientError> {
@@ -154,7 +138,7 @@ impl Journal {
 
     /// Returns the terms of each reference of an earlier run that equal those of one of `rows`, and
     /// are known to be credited in the current history.
-    pub(super) async fn list_credited_deposits(
+    pub async fn list_credited_deposits(
         &mut self,
         rows: &[ReferencedDeposit],
     ) -> anyhow::Result<Vec<Deposit>> {
@@ -181,7 +165,7 @@ impl Journal {
         Ok(applied.map(|(_, deposit)| deposit).collect())
     }
 
-    pub(super) fn has_cancelled(&self, sequence: u64) -> bool {
+    pub fn has_cancelled(&self, sequence: u64) -> bool {
         self.cancelled_sequences.contains(&sequence)
     }
 

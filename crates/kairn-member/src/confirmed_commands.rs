@@ -1,17 +1,9 @@
-//! What a node does by itself until rules 4 are active, and what it remembers of that time.
-//!
-//! Earlier rules have no idempotency keys and no matching. On a network that was created with rules 4,
-//! only its reader of confirmed commands runs.
-
-mod holds;
-mod requests;
+//! Reads the member's own commands from its stream, as two replicas confirm them.
 
 use std::{ops::Range, time::Duration};
 
-pub(crate) use holds::{hold_trades, release_matched_holds, revoke_standing_caps};
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{Event, LogIndex, MemberId, Principal, RecordedCommand, decode_events};
-pub(crate) use requests::{execute_request, find_result};
 
 use crate::{MemberError, read_confirmed_page};
 

@@ -1,48 +1,19 @@
-//! Enforces `requires_own_record` with holds.
+//! Releases the holds with which a node enforced `requires_own_record` before rules 4.
 //!
-//! The ledger keeps one hold per party. The policy marks its holds in the signed payload, and the books
+//! The ledger keeps one hold per party. The policy marked its holds in the signed payload, and the books
 //! derive from that which trades the back office does not hold too.
 
 use futures::{StreamExt, TryStreamExt};
 use kairn_protocol::{Command, LogIndex, Outcome, TradeNumber};
 
-use super::read_confirmed_commands;
 use crate::{
     Books, MemberError,
     books::POLICY_HOLD_KEY,
+    confirmed_commands::read_confirmed_commands,
     context::{Context, Progress},
 };
 
 const CONCURRENT_COMMANDS: usize = 64;
-
-/// Returns whether every hold applied.
-pub(crate) async fn hold_trades(
-    context: &Context,
-    trades: Vec<TradeNumber>,
-) -> Result<bool, MemberError> {
-    send_commands(context, trades.into_iter().map(|trade| Command::Hold { trade }).collect()).await
-}
-
-/// Returns whether every revocation applied. Funding would otherwise close under those caps before a hold.
-pub(crate) async fn revoke_standing_caps(context: &Context) -> Result<bool, MemberError> {
-    let mut holdings = context.read_books(Books::compute_holdings).await;
-    holdings.retain(|holding| holding.standing_cap > 0);
-    if !holdings.is_empty() {
-        tracing::warn!(
-            cap_count = holdings.len(),
-            "revoking the standing caps: before rules 4 they bypass funding.requires_own_record"
-        );
-    }
-    let revocations = holdings.iter().map(|holding| Command::Revoke { asset: holding.asset });
-    send_commands(context, revocations.collect()).await
-}
-
-async fn send_commands(context: &Context, commands: Vec<Command>) -> Result<bool, MemberError> {
-    let results = futures::stream::iter(commands)
-        .map(|command| context.send_policy_command(command, Some(POLICY_HOLD_KEY)));
-    let results: Vec<bool> = results.buffered(CONCURRENT_COMMANDS).try_collect().await?;
-    Ok(!results.contains(&false))
-}
 
 /// Releases each hold of the policy once the trade has an own record, or the ledger awaits one.
 pub(crate) async fn release_matched_holds(context: &Context) -> Result<(), MemberError> {
@@ -61,8 +32,10 @@ pub(crate) async fn release_matched_holds(context: &Context) -> Result<(), Membe
         let mut trades = context.read_books(Books::list_releasable).await;
         confirmed.read_stream(context).await?;
         trades.retain(|trade| !confirmed.trades.contains(trade));
-        let releases = trades.into_iter().map(|trade| Command::Release { trade });
-        send_commands(context, releases.collect()).await?;
+        let releases = futures::stream::iter(trades).map(|trade| {
+            context.send_policy_command(Command::Release { trade }, Some(POLICY_HOLD_KEY))
+        });
+        releases.buffered(CONCURRENT_COMMANDS).try_collect::<Vec<_>>().await?;
     }
 }
 

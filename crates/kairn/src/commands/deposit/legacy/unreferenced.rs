@@ -12,11 +12,11 @@ use crate::commands::issuer::read_confirmed_page;
 
 /// The number of those with each member, asset and amount.
 #[derive(Default)]
-pub(super) struct UnreferencedDeposits(HashMap<Deposit, usize>);
+pub struct UnreferencedDeposits(HashMap<Deposit, usize>);
 
 impl UnreferencedDeposits {
     /// Reads the issuer's movements up to the first that has a reference, and leaves out `known`.
-    pub(super) async fn read(client: &Client, known: &[Deposit]) -> anyhow::Result<Self> {
+    pub async fn read(client: &Client, known: &[Deposit]) -> anyhow::Result<Self> {
         let (mut deposits, mut cursor) = (Self::default(), 0);
         let end_index = client.get_identity().await?.log_index;
         'pages: while cursor < end_index {
@@ -36,10 +36,7 @@ impl UnreferencedDeposits {
     }
 
     /// Returns the index of the first of `rows` that equals one of the deposits.
-    pub(super) fn find_possible_repeat(
-        &self,
-        mut rows: impl Iterator<Item = Deposit>,
-    ) -> Option<usize> {
+    pub fn find_possible_repeat(&self, mut rows: impl Iterator<Item = Deposit>) -> Option<usize> {
         rows.position(|row| self.0.get(&row).is_some_and(|count| *count > 0))
     }
 }

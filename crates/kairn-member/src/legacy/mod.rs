@@ -1,0 +1,13 @@
+//! What a node needs only on a network that began under rules 1 to 4.
+//!
+//! The node sends nothing under those rules. Their idempotency keys, holds and trade ids are still in the stream.
+
+mod directory;
+mod padded_ids;
+mod policy_holds;
+mod requests;
+
+pub(crate) use directory::check_directory_age;
+pub(crate) use padded_ids::{check_trade_date, find_last_padded_date};
+pub(crate) use policy_holds::release_matched_holds;
+pub(crate) use requests::find_result;
