@@ -91,16 +91,19 @@ impl Sample {
 pub(crate) async fn hand_over_if_stalled(node: &Node) -> Result<(), FatalError> {
     let step = MIN_STEP.max(Duration::from_millis(node.config.tuning.election_timeout_ms));
     let get_leader_term = || {
-        let Status { role, term, has_majority, .. } = *node.status.borrow();
-        (role == Role::Leader && has_majority).then_some(term)
+        let Status { role, term, .. } = *node.status.borrow();
+        (role == Role::Leader).then_some(term)
     };
     'checks: loop {
-        let (term, first) = (get_leader_term(), Sample::take(node));
-        for _ in 0..STEP_COUNT {
+        let (term, first, mut step_count) = (get_leader_term(), Sample::take(node), 0);
+        // A step without a majority does not count. If it restarted the check, a flapping link would prevent every one.
+        while step_count < STEP_COUNT {
+            let had_majority = node.status.borrow().has_majority;
             sleep(step).await;
             if term.is_none() || get_leader_term() != term {
                 continue 'checks;
             }
+            step_count += u32::from(had_majority && node.status.borrow().has_majority);
         }
         if let Some(cause) = first.find_failure(&Sample::take(node), node) {
             let result = transfer_leadership(node).await;

@@ -4,6 +4,7 @@
 pub mod attestation;
 pub mod clock;
 pub mod flow;
+pub mod funding;
 pub mod generations;
 pub mod promotion;
 pub mod rejoin;

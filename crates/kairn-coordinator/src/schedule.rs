@@ -1,12 +1,15 @@
 //! The leader's batch timers: when to propose `Freeze`, `CloseFunding` and `Settle`.
 //!
 //! Safety does not depend on this module. The ledger ignores a control entry in the wrong phase, so
-//! a repeated proposal, or one from a deposed leader, changes nothing. Each term restarts the
-//! funding timeout, within a limit for the batch ([`Scheduler::start_term`]).
+//! a repeated proposal, or one from a deposed leader, changes nothing. [`crate::funding`] has the
+//! rules of the funding timeout.
 
 use kairn_protocol::{BatchId, HistoryEpochId, PipelineState, limits::MAX_BATCHES_IN_FLIGHT};
 
-use crate::clock::MajorityTime;
+use crate::{
+    clock::MajorityTime,
+    funding::{FundingAnswers, FundingTimers, FundingView},
+};
 
 /// The time after which a proposal that has not been applied is repeated.
 const PROPOSAL_RETRY_MS: u64 = 500;
@@ -17,9 +20,6 @@ const CERTIFICATE_TIMEOUT_MS: u64 = 10_000;
 const MAX_UNCONFIRMED_SKEW_MS: u64 = 60_000;
 /// The time for which a leader without any confirmed clock keeps leading.
 const CLOCK_TIMEOUT_MS: u64 = 2_000;
-
-/// One replica waits for a batch's funding for at most this many timeouts, however often they restart.
-const MAX_FUNDING_TIMEOUTS: u64 = 3;
 
 /// What the leader knows of the pipeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,8 +35,7 @@ pub struct PipelineView {
     pub max_collection_ms: Option<u64>,
     pub batch_interval_ms: u64,
     pub funding_timeout_ms: u64,
-    /// The last batch whose funding calls members can read. It decreases during an outage, which
-    /// restarts the funding timeout.
+    /// The last batch whose funding calls members can read. It decreases during an outage.
     pub last_called: BatchId,
     /// The last batch in which nobody is short, or all awaited members have answered.
     pub last_funded: BatchId,
@@ -103,24 +102,13 @@ impl Timer {
     }
 }
 
-/// How long one replica has waited for the funding of `batch_id` while it led.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct FundingWait {
-    batch_id: BatchId,
-    /// The time of the timeouts that have been restarted.
-    earlier_ms: u64,
-    current_ms: u64,
-}
-
-/// The timers of one leader in one term.
+/// The timers of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Scheduler {
     ledger_clock: Timer,
     unconfirmed_clock: Timer,
     last_freeze: Timer,
-    /// The start of funding, for even and odd batches: two can be frozen at one time.
-    funding: [Timer; 2],
-    funding_wait: FundingWait,
+    funding: FundingTimers,
     certification: Timer,
     freeze_proposal: Timer,
     close_proposal: Timer,
@@ -128,38 +116,57 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Restarts every timer. Frequent changes of leader must not keep funding open, so the time that
-    /// this replica has already waited still counts towards [`MAX_FUNDING_TIMEOUTS`].
+    /// Restarts the timers of proposals and of the funding timeout. The others continue, so that frequent
+    /// changes of leader cannot postpone a `Freeze` or a close without bound.
     pub fn start_term(&mut self) {
-        self.restart_funding();
-        *self = Self { funding_wait: self.funding_wait, ..Self::default() };
+        self.funding.record_interruption();
+        let Self { ledger_clock, last_freeze, funding, .. } = std::mem::take(self);
+        *self = Self { ledger_clock, last_freeze, funding, ..Self::default() };
     }
 
     /// Takes `duration_ms` since the last poll, in which the leader read no answer, out of the funding
     /// timeouts.
     pub fn exclude_stall(&mut self, duration_ms: u64) {
-        for (_, start_ms) in self.funding.iter_mut().flat_map(|timer| &mut timer.0) {
-            *start_ms += duration_ms;
-        }
+        self.funding.exclude_stall(duration_ms);
     }
 
-    fn restart_funding(&mut self) {
-        self.funding = Default::default();
-        self.funding_wait.earlier_ms += std::mem::take(&mut self.funding_wait.current_ms);
+    /// Takes the monotonic time at which this replica last began or ceased to serve. Members reconnect then.
+    pub fn set_serving_change(&mut self, monotonic_ms: Option<u64>) {
+        self.funding.serving_change_ms = monotonic_ms;
     }
 
     /// Call this whenever `view` changes, and after [`Plan::wake_after_ms`].
-    pub fn poll(&mut self, view: &PipelineView, now: Now) -> Plan {
+    pub fn poll(&mut self, view: &PipelineView, answers: &FundingAnswers, now: Now) -> Plan {
         let mut plan = Plan { actions: Vec::new(), wake_after_ms: PROPOSAL_RETRY_MS };
         self.plan_settlement(view, now, &mut plan);
-        if view.is_paused {
-            // Members get a whole funding timeout after the resumption.
-            (self.funding, self.funding_wait) = Default::default();
-            return plan;
+        let remaining_ms = self.observe_funding(view, answers, now.monotonic_ms);
+        if !view.is_paused {
+            self.plan_close(view, remaining_ms, now, &mut plan);
+            self.plan_freeze(view, now, &mut plan);
         }
-        self.plan_funding(view, now, &mut plan);
-        self.plan_freeze(view, now, &mut plan);
         plan
+    }
+
+    /// Returns the time until funding may close without the missing answers, if a timeout runs. A follower
+    /// calls this too, so that as the next leader it knows how long the batch has been open.
+    pub fn observe_funding(
+        &mut self,
+        view: &PipelineView,
+        answers: &FundingAnswers,
+        monotonic_ms: u64,
+    ) -> Option<u64> {
+        if view.is_paused {
+            self.funding.record_pause();
+            return None;
+        }
+        self.funding.poll(&FundingView {
+            batch_id: view.pipeline.last_closed.next(),
+            timeout_ms: view.funding_timeout_ms,
+            last_called: view.last_called,
+            can_close: view.pipeline.last_settled == view.pipeline.last_closed,
+            answers,
+            now_ms: monotonic_ms,
+        })
     }
 
     /// Returns the Unix time by which to schedule.
@@ -200,24 +207,18 @@ impl Scheduler {
         }
     }
 
-    fn plan_funding(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
+    fn plan_close(
+        &mut self,
+        view: &PipelineView,
+        remaining_ms: Option<u64>,
+        now: Now,
+        plan: &mut Plan,
+    ) {
         let batch_id = view.pipeline.last_closed.next();
-        if view.last_called < batch_id {
-            self.restart_funding();
-            return;
-        }
-        let mut observe = |batch: BatchId| self.funding[batch.to_index() % 2].observe(batch.0, now);
-        observe(view.last_called);
-        if view.pipeline.last_settled < view.pipeline.last_closed {
-            return;
-        }
-        let (current_ms, wait) = (observe(batch_id), &mut self.funding_wait);
-        let earlier_ms = if wait.batch_id == batch_id { wait.earlier_ms } else { 0 };
-        *wait = FundingWait { batch_id, earlier_ms, current_ms };
-        let max_wait_ms = view.funding_timeout_ms.saturating_mul(MAX_FUNDING_TIMEOUTS);
-        let timeout_ms = view.funding_timeout_ms.min(max_wait_ms.saturating_sub(earlier_ms));
-        let remaining_ms = timeout_ms.saturating_sub(current_ms);
-        if view.last_funded < batch_id && remaining_ms > 0 {
+        let is_funded =
+            view.last_funded >= batch_id && view.pipeline.last_settled == view.pipeline.last_closed;
+        let Some(remaining_ms) = is_funded.then_some(0).or(remaining_ms) else { return };
+        if remaining_ms > 0 {
             plan.wake_after_ms = plan.wake_after_ms.min(remaining_ms);
         } else if self.close_proposal.fire_periodically(batch_id.0, PROPOSAL_RETRY_MS, now) {
             plan.actions.push(Action::CloseFunding { batch_id });
@@ -269,7 +270,7 @@ mod tests {
 
     fn poll_at(scheduler: &mut Scheduler, view: &PipelineView, elapsed_ms: u64) -> Vec<Action> {
         let time_ms = START_MS + elapsed_ms;
-        scheduler.poll(view, make_now(elapsed_ms, time_ms, time_ms)).actions
+        scheduler.poll(view, &Default::default(), make_now(elapsed_ms, time_ms, time_ms)).actions
     }
 
     #[test]
@@ -312,6 +313,30 @@ mod tests {
     }
 
     #[test]
+    fn time_as_a_follower_counts_towards_the_limit_of_a_batch() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
+        for (time_ms, last_called) in [(0, 1), (2_900, 1), (3_000, 0), (4_000, 1), (7_000, 1)] {
+            let view = PipelineView { last_called: BatchId(last_called), ..view };
+            scheduler.observe_funding(&view, &FundingAnswers::default(), time_ms);
+        }
+        scheduler.start_term();
+        let counts = [8_000, 8_099, 8_100].map(|time| poll_at(&mut scheduler, &view, time).len());
+        assert_eq!(counts, [0, 0, 1]);
+    }
+
+    #[test]
+    fn repeated_terms_do_not_postpone_a_freeze_after_clocks_were_ahead() {
+        let mut view = PipelineView { max_collection_ms: Some(10_000), ..make_view(1, 1, 1) };
+        view.pipeline.next_close_ms = Some(2 * START_MS);
+        let mut scheduler = Scheduler::default();
+        let counts = [0, 5_000, 10_000].map(|time_ms| {
+            scheduler.start_term();
+            poll_at(&mut scheduler, &view, time_ms).len()
+        });
+        assert_eq!(counts, [0, 0, 1]);
+    }
+
+    #[test]
     fn outage_during_funding_restarts_the_timeout() {
         let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
         poll_at(&mut scheduler, &view, 0);
@@ -337,7 +362,14 @@ mod tests {
     fn estimate_that_is_behind_the_ledger_keeps_the_interval() {
         let (mut scheduler, view) = (Scheduler::default(), make_view(1, 1, 1));
         let mut poll = |monotonic_ms| {
-            scheduler.poll(&view, make_now(monotonic_ms, 0, START_MS + monotonic_ms)).actions.len()
+            scheduler
+                .poll(
+                    &view,
+                    &Default::default(),
+                    make_now(monotonic_ms, 0, START_MS + monotonic_ms),
+                )
+                .actions
+                .len()
         };
         assert_eq!([poll(0), poll(9_999), poll(10_000)], [0, 0, 1]);
     }
@@ -373,7 +405,7 @@ mod tests {
             let actions = [0, 10_000].map(|monotonic_ms| {
                 let own_time_ms = start_ms + monotonic_ms;
                 let now = Now { monotonic_ms, own_time_ms, majority_time: None };
-                scheduler.poll(&make_view(0, 0, 0), now).actions
+                scheduler.poll(&make_view(0, 0, 0), &Default::default(), now).actions
             });
             assert_eq!(actions, [Vec::new(), expected]);
         }

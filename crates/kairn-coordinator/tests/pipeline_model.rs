@@ -152,7 +152,7 @@ impl PipelineModel {
                     (START_MS + state.time_ms).saturating_add_signed(state.clock_offset_ms);
                 let majority_time = Some(MajorityTime { time_ms, max_time_ms: u64::MAX });
                 let now = Now { monotonic_ms: state.time_ms, own_time_ms: time_ms, majority_time };
-                let plan = state.scheduler.poll(&view, now);
+                let plan = state.scheduler.poll(&view, &Default::default(), now);
                 let closes_unfunded = plan.actions.iter().any(|action| {
                     matches!(action, Action::CloseFunding { batch_id } if *batch_id > view.last_funded)
                 });

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::AtomicBool};
 
 use kairn_consensus::Consensus;
-use kairn_coordinator::schedule::PipelineView;
+use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
 use kairn_platform::{Environment, UsageHistory};
@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub settlement_progress: watch::Sender<SettlementProgress>,
     /// Changes only when a batch changes phase.
     pub pipeline: watch::Sender<PipelineView>,
+    /// Those of the last batch that was open for funding.
+    pub funding_answers: Mutex<FundingAnswers>,
     /// See [`Admission::list_signer_sets`].
     pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
     /// Signals that history has funding calls or statements, which subscribers get without delay.

@@ -231,6 +231,7 @@ pub(crate) async fn run_replica_with_console(
         signer_sets: Mutex::default(),
         urgent_events: watch::Sender::default(),
         is_serving: watch::Sender::default(),
+        funding_answers: Mutex::default(),
         serving_change_time: Mutex::default(),
         is_disk_low: Default::default(),
         faults: watch::Sender::default(),

@@ -87,3 +87,28 @@ async fn leader_keeps_leading_through_a_transfer_of_a_minute() {
     assert!(cluster.try_write(90_000).await);
     assert_eq!(cluster.get_status(cluster.wait_for_leader().await), status);
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_applies_nothing_is_replaced_although_its_links_flap() {
+    let mut cluster = Cluster::launch(3).await;
+    let leader = cluster.wait_for_leader().await;
+    let followers = cluster.list_followers(leader);
+    for &id in &followers {
+        cluster.get_consensus(id).update_report(|report| report.applied.settlement += 1);
+    }
+    // The followers cannot elect each other, so only the leader's transfer raises the term.
+    let term = cluster.get_status(leader).term;
+    let set_blocked = |cluster: &mut Cluster, is_flap: bool| {
+        for &id in &followers {
+            let blocked = (1..=3).filter(|other| is_flap || *other != leader);
+            *cluster.get_replica(id).peers.blocked.lock() = to_replica_ids(blocked);
+        }
+    };
+    for _ in 0..6 {
+        set_blocked(&mut cluster, true);
+        sleep_ms(900).await;
+        set_blocked(&mut cluster, false);
+        sleep_ms(3_000).await;
+    }
+    assert!(cluster.get_status(leader).term > term);
+}

@@ -4,6 +4,7 @@ mod closing;
 mod date;
 mod membership;
 mod proposal;
+mod timers;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -11,15 +12,16 @@ use futures::{FutureExt, future::Shared};
 use kairn_consensus::{Proposal, Role, Status};
 use kairn_coordinator::{
     rejoin::compute_epoch,
-    schedule::{Action, Now, PipelineView, Scheduler},
+    schedule::{Action, Now, PipelineView},
 };
 use kairn_protocol::{
     BatchId, Certificate, Entry, HistoryEpochId, ReplicaId, SettleEntry, encode,
     limits::MAX_BATCHES_IN_FLIGHT,
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::watch;
 
 pub(crate) use self::proposal::ProposalQueue;
+use self::timers::{BatchTimers, FOLLOWER_POLL_INTERVAL};
 use crate::{
     CrashPoint, ReplicaError, faults,
     node::{Node, wait_until},
@@ -27,12 +29,6 @@ use crate::{
 };
 
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// How often the followers' reports are read while a batch awaits funding.
-const FUNDING_POLL_INTERVAL_MS: u64 = 20;
-/// A longer time between two of those reads is a stall of this process, and not the members' time.
-const MAX_FUNDING_POLL_GAP_MS: u64 = 100;
-/// After an outage all members reconnect at once. No funding timeout starts for this many of its length.
-const RECONNECTION_TIMEOUTS: u32 = 3;
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// About a second of entries at the peak rate.
 const MAX_LAG_ENTRIES: u64 = 250;
@@ -45,16 +41,17 @@ fn get_leader_term(status: &Status) -> Option<u64> {
 }
 
 pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaError> {
-    let (mut status, mut scheduler) = (node.consensus.watch_status(), Scheduler::default());
+    let (mut status, mut timers) = (node.consensus.watch_status(), BatchTimers::new());
     loop {
         let elected = async {
             status.wait_for(|status| status.role == Role::Leader).await.map(|status| status.term)
         };
-        let term = match tokio::time::timeout(QUEUE_EXPIRY, elected).await {
+        let term = match tokio::time::timeout(FOLLOWER_POLL_INTERVAL, elected).await {
             Ok(Ok(term)) => term,
             Ok(Err(_)) => return Ok(()),
             Err(_) => {
                 node.proposals.expire_commands(QUEUE_EXPIRY);
+                timers.observe_funding(&node);
                 continue;
             }
         };
@@ -62,7 +59,7 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
         tokio::select! {
             biased;
             _ = status.wait_for(|status| get_leader_term(status) != Some(term)) => {}
-            result = lead_term(&node, term, &mut scheduler) => result?,
+            result = lead_term(&node, term, &mut timers) => result?,
         }
     }
 }
@@ -70,7 +67,7 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
 async fn lead_term(
     node: &Arc<Node>,
     term: u64,
-    scheduler: &mut Scheduler,
+    timers: &mut BatchTimers,
 ) -> Result<(), ReplicaError> {
     begin_history_epoch(node, HistoryEpochId(compute_epoch(term))).await?;
     closing::finish_announced_close(node).await?;
@@ -78,7 +75,7 @@ async fn lead_term(
     tokio::select! {
         biased;
         result = certify_batches(node, &certified) => result,
-        result = schedule_batches(node, &certified, scheduler) => result,
+        result = schedule_batches(node, &certified, timers) => result,
         () = proposal::propose_commands(node) => Ok(()),
         () = membership::reconcile_membership(node) => Ok(()),
         () = hand_over_when_lagging(node) => Ok(()),
@@ -188,13 +185,12 @@ async fn certify_batches(
 async fn schedule_batches(
     node: &Arc<Node>,
     certified: &watch::Sender<Option<SettleEntry>>,
-    scheduler: &mut Scheduler,
+    timers: &mut BatchTimers,
 ) -> Result<(), ReplicaError> {
     // While the log replays, the view may show a close that a later `SetSchedule` has moved.
     wait_until(&node.is_serving, |is_serving| *is_serving).await;
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
-    let (start, mut last_poll_ms) = (Instant::now(), 0);
-    scheduler.start_term();
+    timers.scheduler.start_term();
     let mut last_settlement = None;
     loop {
         let last_certified = certificates
@@ -202,17 +198,8 @@ async fn schedule_batches(
             .as_ref()
             .map(|entry| entry.certificate.result.batch_id)
             .unwrap_or_default();
-        let mut view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
-        let is_funding = view.last_called > view.pipeline.last_closed;
-        view.last_called = view.last_funded.max(find_last_readable_call(node, &view));
-        let now = Now {
-            monotonic_ms: start.elapsed().as_millis() as u64,
-            own_time_ms: node.consensus.get_own_time_ms(),
-            majority_time: node.consensus.get_majority_time(),
-        };
-        let gap_ms = now.monotonic_ms - std::mem::replace(&mut last_poll_ms, now.monotonic_ms);
-        scheduler.exclude_stall(gap_ms.saturating_sub(MAX_FUNDING_POLL_GAP_MS));
-        let plan = scheduler.poll(&view, now);
+        let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
+        let (plan, now) = timers.plan_actions(node, view);
         for action in plan.actions {
             match action {
                 Action::Freeze { batch_id, time_ms } => {
@@ -236,24 +223,13 @@ async fn schedule_batches(
                 }
             }
         }
-        let wake_after_ms =
-            plan.wake_after_ms.min(if is_funding { FUNDING_POLL_INTERVAL_MS } else { u64::MAX });
         tokio::select! {
             biased;
             _ = pipeline.changed() => {}
             _ = certificates.changed() => {}
-            () = tokio::time::sleep(Duration::from_millis(wake_after_ms)) => {}
+            () = tokio::time::sleep(Duration::from_millis(plan.wake_after_ms)) => {}
         }
     }
-}
-
-/// Returns the last batch whose funding calls every member can read.
-fn find_last_readable_call(node: &Node, view: &PipelineView) -> BatchId {
-    let reconnection_time = Duration::from_millis(view.funding_timeout_ms) * RECONNECTION_TIMEOUTS;
-    if node.serving_change_time.lock().is_some_and(|time| time.elapsed() < reconnection_time) {
-        return BatchId(0);
-    }
-    node.consensus.compute_network_progress().last_called
 }
 
 fn propose_entry(node: &Node, entry: &Entry) -> Proposal {

@@ -28,6 +28,7 @@ pub(super) const NETWORK_OUTAGE_CODES: [&str; 9] = [
 const MAX_SCHEDULE_ERROR_MS: u64 = 30_000;
 /// This many batches that settle none of their trades are a problem.
 const MAX_UNSETTLED_BATCHES: usize = 3;
+const MAX_LISTED_MEMBERS: usize = 10;
 
 /// Returns the current problems. The replica calls it periodically, which dates them.
 pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
@@ -45,7 +46,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         problems.extend(find_signer_problem(node));
         problems.extend(find_rules_problem(node, &view));
         problems.extend(
-            find_schedule_problem(&view, has_trades, time_ms)
+            find_schedule_problem(&view, has_trades, time_ms, || list_awaited_bics(node, &view))
                 .or_else(|| find_funding_problem(&batches)),
         );
         problems.extend(node.slip.lock().find_problem(view.batch_interval_ms));
@@ -172,7 +173,29 @@ fn format_ids(ids: &[ReplicaId]) -> String {
     Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }
 
-fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) -> Option<Problem> {
+/// Returns the members whose answers the oldest unsettled batch awaits.
+fn list_awaited_bics(node: &Node, view: &PipelineView) -> Vec<String> {
+    let (directory, answers) = (node.get_directory(), node.funding_answers.lock());
+    let is_open = answers.batch_id > view.pipeline.last_closed.max(view.last_funded);
+    let members = answers.awaited.iter().filter(|_| is_open);
+    members.filter_map(|member| Some(directory.get_bic(*member)?.to_owned())).collect()
+}
+
+fn describe_stall(awaited_bics: &[String]) -> String {
+    let (listed, omitted) = awaited_bics.split_at(awaited_bics.len().min(MAX_LISTED_MEMBERS));
+    match (listed.join(", "), omitted.len()) {
+        (bics, _) if bics.is_empty() => "see the leader's log".to_owned(),
+        (bics, 0) => format!("its funding awaits {bics}"),
+        (bics, count) => format!("its funding awaits {bics} and {count} more"),
+    }
+}
+
+fn find_schedule_problem(
+    view: &PipelineView,
+    has_trades: bool,
+    time_ms: u64,
+    list_awaited_bics: impl FnOnce() -> Vec<String>,
+) -> Option<Problem> {
     let (pipeline, interval_ms) = (view.pipeline, view.batch_interval_ms);
     // The ledger's clock is that of the last `Freeze`.
     let since_ms =
@@ -214,8 +237,9 @@ fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) ->
         report(
             "stalled",
             &format!(
-                "batch {} is overdue although a majority serves; see the leader's log",
-                pipeline.last_settled.next()
+                "batch {} is overdue although a majority serves; {}",
+                pipeline.last_settled.next(),
+                describe_stall(&list_awaited_bics())
             ),
         )
     } else {
@@ -290,7 +314,12 @@ mod tests {
                 funding_timeout_ms: 2000,
                 ..Default::default()
             };
-            let code = find_schedule_problem(&view, true, TIME_MS).map(|problem| problem.code);
+            let problem =
+                find_schedule_problem(&view, true, TIME_MS, || vec!["BANKDEFF".to_owned(); 12]);
+            let has_members =
+                problem.as_ref().is_some_and(|it| it.message.ends_with("BANKDEFF and 2 more."));
+            assert_eq!(has_members, expected == Some("stalled"), "{problem:?}");
+            let code = problem.map(|problem| problem.code);
             assert_eq!(code.as_deref(), expected, "{close_ms}");
         }
     }

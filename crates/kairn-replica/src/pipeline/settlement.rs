@@ -2,7 +2,8 @@
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
-use kairn_ledger::{AdmittedEntry, Progress, Settlement, SettlementOutput, Step};
+use kairn_coordinator::funding::FundingAnswers;
+use kairn_ledger::{AdmittedEntry, AnswerState, Progress, Settlement, SettlementOutput, Step};
 use kairn_protocol::{BatchId, BatchTimings, EventBuffer, LogIndex};
 use kairn_storage::History;
 use tokio::{
@@ -251,6 +252,11 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     let is_ready = settlement.is_funding_ready();
     node.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {
+        let states = settlement.list_answer_states().swap_remove(0).1;
+        let [answered, awaited] = [AnswerState::Answered, AnswerState::Awaited].map(|expected| {
+            states.iter().filter(|(_, state)| *state == expected).map(|it| it.0).collect()
+        });
+        *node.funding_answers.lock() = FundingAnswers { batch_id, answered, awaited };
         // A batch can cease to be ready before it closes, as during a pause.
         let last_funded = BatchId(batch_id.0 - u64::from(!is_ready));
         node.update_pipeline(|view| view.last_funded = last_funded);

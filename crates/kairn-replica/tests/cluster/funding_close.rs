@@ -70,3 +70,56 @@ async fn stall_of_the_leader_does_not_use_up_the_funding_timeout() {
     assert!(fixture.get_status(leader).await.unwrap().pipeline.last_closed < number.batch_id());
     fixture.wait_for_batch(leader, number.batch_id()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn batch_settles_while_all_links_flap_and_a_member_does_not_answer() {
+    let (mut fixture, _, number) = freeze_open_batch(5).await;
+    let ids = (1..=5).map(ReplicaId);
+    for _ in 0..3 {
+        for id in ids.clone() {
+            fixture.cluster.network.set_host_isolated(&get_replica_host(id), true);
+        }
+        sleep_ms(1_200).await;
+        fixture.cluster.network.heal();
+        sleep_ms(4_800).await;
+    }
+    let status = fixture.get_status(ReplicaId(1)).await.unwrap();
+    assert!(status.pipeline.last_settled >= number.batch_id(), "{status:?}");
+}
+
+async fn answer_calls(client: kairn_client::Client, member: MemberId) {
+    let mut events = client.subscribe(member.into(), 0);
+    while let Ok(page) = events.next_page().await {
+        for event in decode_events(&page.frames) {
+            if let Event::FundingCalled(call) = event.unwrap().1 {
+                let authorisation = BatchAuthorisation {
+                    batch_id: call.batch_id,
+                    call_digest: call.compute_digest(member),
+                    cash_cap: PRICE,
+                    delivery_caps: Vec::new(),
+                };
+                // The calls of earlier batches are no longer open.
+                client.execute(&Command::AuthoriseBatch(authorisation)).await.ok();
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_reports_ready_and_never_answers_delays_few_batches() {
+    let (mut fixture, leader, number) = freeze_open_batch(3).await;
+    for member in [MemberId(0), MemberId(1)] {
+        tokio::spawn(answer_calls(fixture.members[member.to_index()].clone(), member));
+    }
+    let mut waits_ms = Vec::new();
+    for batch_id in (number.batch_id().0..).map(BatchId).take(4) {
+        fixture.wait_for_status(leader, |it| it.pipeline.last_frozen >= batch_id).await;
+        let start = tokio::time::Instant::now();
+        fixture.wait_for_batch(leader, batch_id).await;
+        waits_ms.push(start.elapsed().as_millis() as u64);
+        fixture.members[2].execute(&Command::ReportReady).await.unwrap();
+        fixture.purchase(&format!("funded-{batch_id}")).await;
+    }
+    let are_short = waits_ms.iter().map(|wait_ms| *wait_ms < FUNDING_TIMEOUT_MS / 2);
+    assert_eq!(Vec::from_iter(are_short), [false, false, true, true], "{waits_ms:?}");
+}
