@@ -1,6 +1,6 @@
 # F323: nothing commits while a needed follower's sync takes over 3 s
 
-Status: open
+Status: fixed
 
 A model testing the fix of F303 found it. It is not a regression: the program from before that fix behaves the same.
 
@@ -16,9 +16,9 @@ even if the follower answers heartbeats. The follower replies only after its syn
 An append can also wait for the sync in progress, so some time out from 1.5 s a sync. In the variant, `Sample::find_failure` (watchdog.rs) counts the rejoining replica as a responsive follower, because it answers polls,
 and so concludes that another voter could commit.
 
-**Proposed fix.** Wait longer for an append's reply while the follower is responsive on the control connection, and double that timeout after each consecutive expiry. Let the timeout of `GetFloors` follow it.
-Count only rejoined followers in the watchdog.
+**Fix.** Each answer to a poll says how long the replica's log writes take, and the leader waits three times that long, and 3 s, for an append's reply. The timeout of `GetFloors` grows in the same way. No append fails,
+so the watchdog no longer hands over in the variant. See [slow-replicas.md](slow-replicas.md).
 
-**Why it is open.** No fix was attempted. The same timeout is what frees a leader from a dead connection, so a longer one needs its own tests of failover. It needs a disk that takes seconds for each sync, and ends when that disk recovers.
+**Limit.** A batch takes five commits in sequence, and each waits for up to two syncs of that follower. With 3.5 s a sync, that is 18 to 35 s.
 
-**Test.** `tests/known_issues/test_slow_follower_sync.py`.
+**Tests.** `commits_and_rejoins_in_one_term_however_long_a_needed_follower_syncs` in kairn-consensus, and `tests/regressions/test_slow_follower_sync.py`.

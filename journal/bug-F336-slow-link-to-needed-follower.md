@@ -1,6 +1,6 @@
 # F336: nothing settles while the link to a needed follower has a round trip of 0.6 s
 
-Status: open
+Status: fixed
 
 A model testing the core found it. It is minor: it needs two faults, `deployment.md` asks for round trips of at most 30 ms, and a setting avoids it.
 
@@ -12,8 +12,8 @@ A slow link alone stopped nothing: a leader whose links took up to 500 ms was re
 **Cause** (read in the code, and not traced). Heartbeats, polls and read indexes have the fixed `CALL_TIMEOUT` of 1 s (kairn-consensus/src/transport.rs), which includes the TLS handshake. `Transport::handle_timeout` drops the channel,
 so each attempt starts another handshake. `FailureDetector` (detector.rs) adapts its freshness limit only up to 9/8 of `election_timeout_ms`, or 607 ms, so the leader's last acknowledgement is never fresh.
 
-**Proposed fix.** Derive `CALL_TIMEOUT` from the adaptive election timeout, and let a handshake in progress outlive the call that started it. At least, name the limit and `election_timeout_ms` in `deployment.md`.
+**Fix.** Each replica measures its round trips, also on a connection whose call has timed out, and derives the timeouts of calls, reads, reports and elections from them. See [slow-replicas.md](slow-replicas.md).
 
-**Why it is open.** No fix was attempted. It would change the timeouts of every call between replicas, for a link that is 20 times slower than the documented limit. `deployment.md` names the setting.
+**Limit.** openraft rejects writes while the last acknowledgement by a quorum is older than its lease, which is twice `election_timeout_ms`. A round trip above 1.08 s therefore still needs that setting.
 
-**Test.** `tests/known_issues/test_slow_needed_link.py`. It passes with `round_trip_ms=100`.
+**Tests.** `commits_and_reads_steadily_with_a_long_round_trip_to_a_needed_follower` in kairn-consensus, and `tests/regressions/test_slow_needed_link.py`.

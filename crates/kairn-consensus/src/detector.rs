@@ -4,7 +4,7 @@
 //! saturated leader is replaced by another that the failover saturates further; see
 //! `journal/consensus.md`. Safety depends on none of them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kairn_coordinator::rejoin::Ballot;
 use parking_lot::Mutex;
@@ -13,12 +13,15 @@ use tokio::time::Instant;
 use crate::{
     config::ConsensusTuning,
     log::{LogStore, VoteWrite},
+    round_trips::RoundTrips,
     transport::VOTE_TIMEOUT,
 };
 
 /// The election timeout is this multiple of the longest recent delay, and at most this multiple of
 /// its configured value.
 const DELAY_FACTOR: u32 = 3;
+/// The election timeout is at least this many round trips to a quorum, and the freshness limit half as many.
+const MIN_ROUND_TRIPS: u32 = 3;
 /// An observed delay decays by 1 ms in this many milliseconds.
 const DECAY_DIVISOR: u32 = 20;
 /// For this many election timeouts without a leader, answered polls count as contact with a
@@ -31,6 +34,7 @@ const CLOCK_TOLERANCE: Duration = Duration::from_millis(1);
 
 pub(crate) struct FailureDetector {
     base_timeout: Duration,
+    round_trips: Arc<RoundTrips>,
     state: Mutex<State>,
 }
 
@@ -41,6 +45,8 @@ struct State {
     is_leader_stale: bool,
     /// The last leader whose lease this replica ended, and when it did.
     lease_end: Option<(Ballot, Instant)>,
+    /// When this replica, as leader, sent the newest message that a quorum has acknowledged.
+    acknowledged_time: Option<Instant>,
     /// When a majority last answered a poll.
     poll_time: Option<Instant>,
     /// The longest recent delay, and when it was observed.
@@ -48,14 +54,16 @@ struct State {
 }
 
 impl FailureDetector {
-    pub fn new(tuning: &ConsensusTuning) -> Self {
+    pub fn new(tuning: &ConsensusTuning, round_trips: Arc<RoundTrips>) -> Self {
         let delay = (Duration::ZERO, Instant::now());
         Self {
             base_timeout: Duration::from_millis(tuning.election_timeout_ms),
+            round_trips,
             state: Mutex::new(State {
                 leader_contact: None,
                 is_leader_stale: false,
                 lease_end: None,
+                acknowledged_time: None,
                 poll_time: None,
                 delay,
             }),
@@ -74,6 +82,18 @@ impl FailureDetector {
             if let Some((_, last_time)) = previous.filter(|&(last, _)| last == ballot) {
                 self.record_delay(last_time.elapsed());
             }
+        }
+    }
+
+    /// Records that a quorum has acknowledged a message that this leader sent at `send_time`. On a slow link
+    /// the contact counts from the arrival of the replies, because their age is no silence.
+    pub fn record_quorum_ack(&self, ballot: Ballot, send_time: Instant) {
+        let previous = self.state.lock().acknowledged_time;
+        if previous.is_none_or(|time| send_time > time + CLOCK_TOLERANCE) {
+            self.state.lock().acknowledged_time = Some(send_time);
+            let round_trip = self.round_trips.compute_quorum_round_trip();
+            let arrival_time = send_time + round_trip.saturating_sub(self.base_timeout / 8);
+            self.record_leader_contact(ballot, arrival_time.min(Instant::now()));
         }
     }
 
@@ -128,9 +148,18 @@ impl FailureDetector {
         delay.saturating_sub(time.elapsed() / DECAY_DIVISOR)
     }
 
+    fn get_delay_timeout(&self) -> Duration {
+        self.base_timeout.max(self.get_recent_delay() * DELAY_FACTOR)
+    }
+
+    /// Returns the silence that the round trip to a quorum explains.
+    pub fn get_round_trip_timeout(&self) -> Duration {
+        self.round_trips.compute_quorum_round_trip() * MIN_ROUND_TRIPS
+    }
+
     /// Returns the silence after which a follower campaigns.
     pub fn get_election_timeout(&self) -> Duration {
-        self.base_timeout.max(self.get_recent_delay() * DELAY_FACTOR)
+        self.get_delay_timeout().max(self.get_round_trip_timeout())
     }
 
     /// Returns the time since the last evidence of a leader with a majority.
@@ -145,7 +174,9 @@ impl FailureDetector {
     }
 
     fn get_freshness_limit(&self) -> Duration {
-        self.get_election_timeout() * 3 / 8
+        // openraft's lease allows no longer round trip than this limit covers.
+        let round_trip_limit = (self.get_round_trip_timeout() / 2).min(self.base_timeout * 9 / 4);
+        (self.get_delay_timeout() * 3 / 8).max(round_trip_limit)
     }
 
     /// Returns whether a leader may tell its followers that it has a majority.
@@ -154,6 +185,7 @@ impl FailureDetector {
     }
 
     /// A cut-off replica loses this after 0.7 s by default, and after 1.1 s at the longest timeouts.
+    /// On a slow link it takes up to 1.7 s.
     pub fn has_majority(&self) -> bool {
         let stale_timeout = self.base_timeout * 7 / 8;
         let timeout = self.get_freshness_limit() + stale_timeout;

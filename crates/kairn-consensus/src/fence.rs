@@ -51,7 +51,7 @@ pub(crate) struct Claim {
 pub(crate) struct Fence {
     state: Mutex<(Generations, EncodedVector)>,
     log: LogStore,
-    lifecycle: Lifecycle,
+    pub lifecycle: Lifecycle,
 }
 
 impl Fence {

@@ -114,9 +114,15 @@ impl Consensus {
     }
 
     /// Returns an index at or above every entry that was committed before this call. A read is
-    /// linearizable once the state machine has applied that index. It fails within a second.
+    /// linearizable once the state machine has applied that index. It fails within a second, or within
+    /// several round trips to a quorum if that is longer.
     pub async fn get_read_index(&self) -> Result<LogIndex, ConsensusError> {
         self.node.get_read_index(ReadScope::AnyReplica).await
+    }
+
+    /// Returns the measured round trip to `peer`, or zero if it has never answered.
+    pub fn get_round_trip(&self, peer: ReplicaId) -> Duration {
+        self.node.transport.round_trips.get_round_trip(peer)
     }
 
     /// Returns whether `replica` is a voter or a learner in the log's newest membership.

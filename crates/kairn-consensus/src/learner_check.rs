@@ -14,7 +14,7 @@ use crate::{
     error::FatalError,
     lifecycle::Lifecycle,
     log::LogStore,
-    transport::{CALL_TIMEOUT, Client, ConnectionKind, Transport},
+    transport::{Client, Transport},
     wire::proto::PollRequest,
 };
 
@@ -39,7 +39,7 @@ impl LearnerCheck {
             return Ok(());
         }
         let poll = |mut client: Client| async move { client.poll(PollRequest::default()).await };
-        let reply = self.transport.call(peer, ConnectionKind::Control, CALL_TIMEOUT, poll).await?;
+        let reply = self.transport.call_and_measure(peer, poll).await?;
         let report: Report =
             decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))?;
         // This replica may have added the voter during the poll.

@@ -9,7 +9,7 @@
 //!   [`kairn_coordinator::rejoin`] before it votes.
 //! - Of two processes of one replica, the older is refused and stops.
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
-//! - The election timeout grows with the delays that a replica observes.
+//! - Timeouts grow with the delays, round trips and write times that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over, and so does one that makes no progress.
 //! - Each replica knows the time by a majority's clocks.
 //! - The leader knows how far each owner has applied the log.
@@ -45,6 +45,7 @@ mod raft_types;
 mod reads;
 mod rejoin;
 mod reports;
+mod round_trips;
 mod service;
 mod startup;
 mod status;

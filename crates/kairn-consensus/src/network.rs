@@ -37,7 +37,7 @@ use crate::{
     output::SnapshotPoint,
     raft_types::*,
     reports::Reports,
-    transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
+    transport::{Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
     wire::{Envelope, decode_append_result, encode_append},
 };
 
@@ -79,7 +79,13 @@ impl Network {
 
     fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
         let generations = self.transport.fence.get_vector().0;
-        let append = Envelope { generations, ..encode_append(request, self.detector.is_fresh()) };
+        let round_trip = self.transport.round_trips.compute_quorum_round_trip();
+        let round_trip_ms = round_trip.as_millis() as u32;
+        let append = Envelope {
+            generations,
+            round_trip_ms,
+            ..encode_append(request, self.detector.is_fresh())
+        };
         self.reports.attach_to_append(append).encode_payloads(self.payload_codec.as_deref())
     }
 }
@@ -135,8 +141,7 @@ impl Link {
             .map_err(to_rpc_error::<RPCError<_>>)?;
         let envelope = self.network.encode_append(request);
         let send_request = |mut client: Client| async move { client.heartbeat(envelope).await };
-        let response =
-            self.network.transport.call(self.peer, self.kind, CALL_TIMEOUT, send_request);
+        let response = self.network.transport.call_and_measure(self.peer, send_request);
         response.await.and_then(|envelope| self.accept_reply(&envelope)).map_err(to_rpc_error)
     }
 
@@ -176,7 +181,7 @@ impl Link {
         state: &StreamState,
     ) -> Result<Option<AppendResult<Types>>, Status> {
         let transport = &self.network.transport;
-        let mut expected_bytes = 0;
+        let (mut expected_bytes, mut waited) = (0, Duration::ZERO);
         let reply = loop {
             let append_bytes = state.unanswered_bytes.lock().front().copied();
             if let Ok(reply) = tokio::time::timeout(PAGE_TIMEOUT, replies.message()).await {
@@ -184,7 +189,11 @@ impl Link {
             }
             let Some(append_bytes) = append_bytes else { continue };
             // Socket buffers hide the progress of an upload, so the receiver's answers stand for it.
-            expected_bytes += MIN_BYTES_PER_PAGE_TIMEOUT;
+            // The time that it reports for its disk is not the connection's.
+            if waited >= transport.get_write_allowance(self.peer).saturating_sub(PAGE_TIMEOUT / 2) {
+                expected_bytes += MIN_BYTES_PER_PAGE_TIMEOUT;
+            }
+            waited += PAGE_TIMEOUT;
             if expected_bytes >= append_bytes || !transport.is_responsive(self.peer) {
                 return Err(transport.handle_timeout(self.peer, self.kind));
             }

@@ -15,7 +15,7 @@ use crate::{
     raft::{Raft, read_metrics},
     raft_types::from_raft_membership,
     status::Role,
-    transport::{CALL_TIMEOUT, Client, ConnectionKind},
+    transport::Client,
     wire::proto::{PollReply, PollRequest},
 };
 
@@ -71,6 +71,7 @@ pub(crate) fn answer_poll(
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
+        write_duration_ms: node.log.get_write_duration().as_millis().try_into().unwrap_or(u32::MAX),
     })
 }
 
@@ -83,10 +84,11 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let request = PollRequest { last_stamp: node.incarnation.get_peer_stamp(peer) };
     let send_request = |mut client: Client| async move { client.poll(request).await };
     let start = Instant::now();
-    let result = node.transport.call(peer, ConnectionKind::Control, CALL_TIMEOUT, send_request);
-    let result = result.await;
+    let result = node.transport.call_and_measure(peer, send_request).await;
     node.clock.record_poll(peer, start, result.as_ref().ok().and_then(|reply| reply.time_ms));
     let reply = result?;
+    let write_duration = Duration::from_millis(reply.write_duration_ms.into());
+    node.transport.round_trips.record_write_duration(peer, write_duration);
     if let Some(stamp) = reply.stamp {
         node.incarnation.record_peer_stamp(peer, stamp);
     }
@@ -112,15 +114,18 @@ pub(crate) fn start_verification(node: &Arc<Node>, caller: ReplicaId) {
     }
 }
 
-/// Keeps the readings of the voters' clocks current.
+/// Keeps the readings of the voters' clocks current, and the measurements of every replica in the membership.
 pub(crate) async fn poll_clocks(node: Arc<Node>) {
     loop {
         // A quorum of a joint membership includes a majority of its newer half.
-        let voters = build_report(&node).voter_sets.pop();
-        let mut voters = voters.unwrap_or_else(|| node.config.genesis_voters.clone());
+        let Report { mut voter_sets, learners, .. } = build_report(&node);
+        let mut voters = voter_sets.pop().unwrap_or_else(|| node.config.genesis_voters.clone());
         node.clock.set_voters(voters.clone());
-        voters.remove(&node.config.replica_id);
-        future::join_all(voters.into_iter().map(|voter| poll_replica(&node, voter))).await;
+        let needed_count = voters.len() / 2 + usize::from(!voters.remove(&node.config.replica_id));
+        node.transport.round_trips.set_voters(voters.clone(), needed_count);
+        let is_leader = node.status.borrow().role == Role::Leader;
+        voters.extend(learners.into_iter().filter(|_| is_leader));
+        future::join_all(voters.into_iter().map(|peer| poll_replica(&node, peer))).await;
         sleep(CLOCK_POLL_INTERVAL).await;
     }
 }

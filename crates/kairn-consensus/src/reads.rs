@@ -1,4 +1,4 @@
-//! Linearizable read indexes. All reads that arrive during one confirmation share the next one.
+//! Linearizable read indexes. All reads that arrive during one short confirmation share the next one.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,11 +11,13 @@ use crate::{
     node::{Node, PendingRead},
     raft::Raft,
     status::Status,
-    transport::{CALL_TIMEOUT, ControlMethod},
+    transport::ControlMethod,
 };
 
 /// A leader that proposed an entry this recently is expected to propose another as soon.
 const BUSY_INTERVAL: Duration = Duration::from_millis(8);
+/// A read waits at most this long for the previous confirmation, so that long round trips do not add up.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadScope {
@@ -34,7 +36,7 @@ impl Node {
         if let Err(error @ mpsc::error::TrySendError::Full(_)) = self.reads.try_send(sender) {
             return Err(ConsensusError::from_cause(error));
         }
-        let result = tokio::time::timeout(CALL_TIMEOUT, receiver).await;
+        let result = tokio::time::timeout(self.transport.get_read_timeout(), receiver).await;
         result.map_err(ConsensusError::from_cause)?.unwrap_or(Err(ConsensusError::Stopped))
     }
 }
@@ -42,18 +44,23 @@ impl Node {
 pub(crate) async fn answer_reads(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRead>) {
     let mut reads = Vec::new();
     while queue.recv_many(&mut reads, usize::MAX).await > 0 {
-        let mut statuses = node.status.subscribe();
-        let result = loop {
-            statuses.mark_unchanged();
-            // A call to a silent leader is abandoned as soon as another one is known.
-            tokio::select! {
-                biased;
-                result = confirm_read_index(&node) => break result,
-                _ = statuses.changed() => {}
-            }
-        };
-        reads.drain(..).for_each(|read| _ = read.send(result.clone()));
+        let answers = node.spawn(answer_together(node.clone(), std::mem::take(&mut reads)));
+        tokio::time::timeout(MAX_QUEUE_TIME, answers).await.ok();
     }
+}
+
+async fn answer_together(node: Arc<Node>, reads: Vec<PendingRead>) {
+    let mut statuses = node.status.subscribe();
+    let result = loop {
+        statuses.mark_unchanged();
+        // A call to a silent leader is abandoned as soon as another one is known.
+        tokio::select! {
+            biased;
+            result = confirm_read_index(&node) => break result,
+            _ = statuses.changed() => {}
+        }
+    };
+    reads.into_iter().for_each(|read| _ = read.send(result.clone()));
 }
 
 async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
@@ -61,7 +68,8 @@ async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
     let Status { leader, term, .. } = *node.status.borrow();
     match leader.ok_or_else(|| ConsensusError::from_cause("no leader is known"))? {
         leader if leader == node.config.replica_id => {
-            let result = tokio::time::timeout(CALL_TIMEOUT, confirm_leadership(node, &raft));
+            let timeout = node.transport.get_read_timeout();
+            let result = tokio::time::timeout(timeout, confirm_leadership(node, &raft));
             result.await.map_err(ConsensusError::from_cause)?
         }
         leader => {
@@ -91,5 +99,6 @@ async fn confirm_leadership(node: &Node, raft: &Raft) -> Result<LogIndex, Consen
     if is_busy && let Ok(index) = confirm(passive.with_wait_timeout(2 * BUSY_INTERVAL)).await {
         return Ok(index);
     }
-    confirm(LinearizerOption::new(Some(Duration::ZERO), true)).await
+    let active = LinearizerOption::new(Some(Duration::ZERO), true);
+    confirm(active.with_wait_timeout(node.transport.get_read_timeout())).await
 }

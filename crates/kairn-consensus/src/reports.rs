@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,14 +12,16 @@ use kairn_protocol::{ReplicaId, decode, encode};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{config::ConsensusTuning, status::Status, wire::Envelope};
+use crate::{config::ConsensusTuning, detector::FailureDetector, status::Status, wire::Envelope};
 
-/// A follower that is silent for this many heartbeat intervals counts as not serving.
+/// A follower that is silent for this many heartbeat intervals counts as not serving, unless the round
+/// trip to a quorum explains that.
 const MAX_SILENT_HEARTBEATS: u64 = 8;
 
 pub(crate) struct Reports {
     own_id: ReplicaId,
     max_age: Duration,
+    detector: Arc<FailureDetector>,
     status: watch::Receiver<Status>,
     pub own: Mutex<ProgressReport>,
     /// A follower's report is `None` if it runs release 0.4.0, which sends none.
@@ -31,11 +34,12 @@ impl Reports {
     pub fn new(
         own_id: ReplicaId,
         tuning: &ConsensusTuning,
+        detector: Arc<FailureDetector>,
         status: watch::Receiver<Status>,
     ) -> Self {
         let (own, followers, majority) = Default::default();
         let max_age = Duration::from_millis(tuning.heartbeat_interval_ms * MAX_SILENT_HEARTBEATS);
-        Self { own_id, max_age, status, own, followers, majority }
+        Self { own_id, max_age, detector, status, own, followers, majority }
     }
 
     pub fn compute_network_progress(&self) -> NetworkProgress {
@@ -44,10 +48,11 @@ impl Reports {
     }
 
     fn list_reports(&self, own: ProgressReport, ids: &BTreeSet<ReplicaId>) -> Vec<ProgressReport> {
+        let max_age = self.max_age.max(self.detector.get_round_trip_timeout());
         let followers = self.followers.lock();
         let reports = ids.iter().map(|id| match followers.get(id) {
             _ if *id == self.own_id => own,
-            Some((report, time)) if time.elapsed() < self.max_age => report.unwrap_or(own),
+            Some((report, time)) if time.elapsed() < max_age => report.unwrap_or(own),
             Some((Some(report), _)) => ProgressReport { is_serving: false, ..*report },
             _ => ProgressReport::default(),
         });

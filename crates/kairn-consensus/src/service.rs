@@ -190,6 +190,8 @@ fn accept_append(
     let caller = node.transport.authorize_caller(key)?;
     node.transport.fence.check_message(caller, &envelope.generations)?;
     node.reports.record_append(&envelope);
+    let round_trip = Duration::from_millis(envelope.round_trip_ms.into());
+    node.transport.round_trips.record_leader_round_trip(round_trip);
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
     let ballot = get_ballot(&request.vote);

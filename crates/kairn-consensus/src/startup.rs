@@ -80,24 +80,25 @@ impl Consensus {
         let (proposals, proposal_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (reads, read_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let status = watch::Sender::new(Status { term: log.get_vote().term, ..Status::default() });
+        let transport =
+            Arc::new(Transport::new(connector, peers, config.lost_replicas.clone(), fence));
+        let detector =
+            Arc::new(FailureDetector::new(&config.tuning, transport.round_trips.clone()));
+        let reports =
+            Reports::new(config.replica_id, &config.tuning, detector.clone(), status.subscribe());
         let node = Arc::new(Node {
             incarnation: Incarnation::new(incarnation),
             clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
             lifecycle,
             delivery: Arc::new(Delivery::new(log.clone(), output, restored)),
             log,
-            transport: Arc::new(Transport::new(
-                connector,
-                peers,
-                config.lost_replicas.clone(),
-                fence,
-            )),
-            detector: Arc::new(FailureDetector::new(&config.tuning)),
+            transport,
+            detector,
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),
             rejoin: Mutex::new(rejoin),
             added_signer: Mutex::default(),
-            reports: Arc::new(Reports::new(config.replica_id, &config.tuning, status.subscribe())),
+            reports: Arc::new(reports),
             status,
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),

@@ -67,7 +67,7 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
             detector.record_leader_contact(ballot, Instant::now());
         } else if let Some(time) = &metrics.last_quorum_acked {
             let time = Instant::now() - openraft::Instant::elapsed(&**time);
-            detector.record_leader_contact(ballot, time);
+            detector.record_quorum_ack(ballot, time);
         }
     }
     Status {

@@ -15,7 +15,11 @@ use tonic::{Response, Status, service::interceptor::InterceptedService};
 
 use crate::{
     fence::{EncodedVector, Fence},
-    wire::{Envelope, MAX_MESSAGE_BYTES, proto::raft_client::RaftClient},
+    round_trips::{MAX_ROUND_TRIP, RoundTrips},
+    wire::{
+        Envelope, MAX_MESSAGE_BYTES,
+        proto::{PollRequest, raft_client::RaftClient},
+    },
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,14 +47,22 @@ pub(crate) enum ConnectionKind {
 
 pub(crate) type Client = RaftClient<InterceptedService<Channel, EncodedVector>>;
 
-/// The timeout of a call that involves at most a commit.
+/// The shortest timeout of a call that involves at most a commit.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of a vote request, which is answered only once the vote is durable.
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time without progress in the transfer of a page of entries.
 pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A call on a new connection takes three round trips, for TCP, TLS and the call itself.
+const ROUND_TRIPS_PER_CALL: u32 = 4;
+/// A read takes a call to the leader, which waits for a heartbeat in flight and then for its own.
+const ROUND_TRIPS_PER_READ: u32 = ROUND_TRIPS_PER_CALL + 2;
+/// An entry can wait for the write in progress and then for its own, and the reported duration is not current.
+const WRITES_PER_APPEND: u32 = 3;
+
 pub(crate) struct Transport {
+    pub round_trips: Arc<RoundTrips>,
     pub fence: Fence,
     connector: Arc<dyn Connector>,
     peers: Arc<dyn Peers>,
@@ -69,6 +81,7 @@ impl Transport {
         fence: Fence,
     ) -> Self {
         Self {
+            round_trips: Arc::default(),
             fence,
             connector,
             peers,
@@ -108,6 +121,15 @@ impl Transport {
         self.answer_times.lock().get(&peer).is_some_and(|time| time.elapsed() < PAGE_TIMEOUT)
     }
 
+    pub fn get_read_timeout(&self) -> Duration {
+        CALL_TIMEOUT.max(self.round_trips.compute_read_round_trip() * ROUND_TRIPS_PER_READ)
+    }
+
+    /// Returns how long the disk of `peer` may delay the reply to an append.
+    pub fn get_write_allowance(&self, peer: ReplicaId) -> Duration {
+        self.round_trips.get_write_duration(peer) * WRITES_PER_APPEND
+    }
+
     pub fn record_call(&self, caller: ReplicaId) {
         self.call_times.lock().insert(caller, Instant::now());
     }
@@ -127,11 +149,45 @@ impl Transport {
     /// Returns the error for a timeout, and makes the next call use a new connection: after a
     /// partition, TCP can take far longer to retransmit on the old one.
     pub fn handle_timeout(&self, peer: ReplicaId, kind: ConnectionKind) -> Status {
-        self.channels.lock().remove(&(peer, kind));
+        let removed = self.channels.lock().remove(&(peer, kind));
+        if let (Some((_, channel)), ConnectionKind::Control) = (removed, kind) {
+            self.start_probe(peer, channel);
+        }
         Status::deadline_exceeded(format!("replica {peer} did not answer in time"))
     }
 
-    /// Makes one call, which `send_request` starts, and returns its response.
+    /// Measures the round trip on a `channel` whose call has timed out, in case `peer` is only slow. The first
+    /// poll waits for a handshake in progress, and the second is measured.
+    fn start_probe(&self, peer: ReplicaId, channel: Channel) {
+        if !self.round_trips.start_probe(peer) {
+            return;
+        }
+        let (round_trips, lifecycle) = (self.round_trips.clone(), self.fence.lifecycle.clone());
+        let mut client = RaftClient::with_interceptor(channel, self.fence.get_vector());
+        let measure = async move {
+            client.poll(PollRequest::default()).await.ok()?;
+            let start = Instant::now();
+            client.poll(PollRequest::default()).await.ok().map(|_| start.elapsed())
+        };
+        tokio::spawn(async move {
+            let result = lifecycle.run(tokio::time::timeout(2 * MAX_ROUND_TRIP, measure)).await;
+            round_trips.finish_probe(peer, result.and_then(Result::ok).flatten());
+        });
+    }
+
+    /// Makes a call that waits for no disk and no other replica, and records its duration as a round trip.
+    pub async fn call_and_measure<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        peer: ReplicaId,
+        send_request: impl FnOnce(Client) -> F,
+    ) -> Result<T, Status> {
+        let start = Instant::now();
+        let result = self.call(peer, ConnectionKind::Control, CALL_TIMEOUT, send_request).await;
+        self.round_trips.record_call(peer, result.is_ok().then(|| start.elapsed()));
+        result
+    }
+
+    /// Makes one call, which `send_request` starts, and returns its response. A slow link lengthens `idle_timeout`.
     pub async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         peer: ReplicaId,
@@ -140,6 +196,8 @@ impl Transport {
         send_request: impl FnOnce(Client) -> F,
     ) -> Result<T, Status> {
         let channel = self.get_channel(peer, kind)?;
+        let idle_timeout =
+            idle_timeout.max(self.round_trips.get_round_trip(peer) * ROUND_TRIPS_PER_CALL);
         let response = channel.call_with_idle_timeout(idle_timeout, |channel| {
             let client = RaftClient::with_interceptor(channel, self.fence.get_vector());
             send_request(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
@@ -179,8 +237,12 @@ impl Transport {
         let timeout = match method {
             ControlMethod::Vote => VOTE_TIMEOUT,
             // The leader commits an entry, which can wait for a follower's current sync and then its own.
-            ControlMethod::GetFloors => 2 * PAGE_TIMEOUT,
-            _ => CALL_TIMEOUT,
+            ControlMethod::GetFloors => {
+                2 * PAGE_TIMEOUT
+                    + self.round_trips.find_longest_write_duration() * WRITES_PER_APPEND
+            }
+            ControlMethod::GetReadIndex => self.get_read_timeout(),
+            ControlMethod::PreVote | ControlMethod::TransferLeader => CALL_TIMEOUT,
         };
         self.call(peer, ConnectionKind::Control, timeout, send_request).await?.decode_header()
     }

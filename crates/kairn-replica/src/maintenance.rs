@@ -116,7 +116,7 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
         let peer_ids = node.peers.list_peers();
         let polls = peer_ids.iter().map(|id| {
             tokio::time::timeout(
-                HEALTH_INTERVAL,
+                HEALTH_INTERVAL.max(node.consensus.get_round_trip(*id) * 2),
                 node.peers.call::<PeerHealth>(*id, &PeerRequest::Health),
             )
         });

@@ -7,7 +7,7 @@ mod generations;
 mod view;
 mod writer;
 
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use kairn_coordinator::{
     generations::GenerationVector,
@@ -18,7 +18,7 @@ use kairn_protocol::LogIndex;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::writer::{Callback, Operation, Writer};
+use self::writer::{Callback, Operation, WriteTimes, Writer};
 pub(crate) use self::{
     disk::{Disk, PERMISSION_FILE_NAME},
     generations::read_generations,
@@ -55,13 +55,14 @@ pub(crate) struct LogStore {
     environment: Environment,
     queue: mpsc::UnboundedSender<(Operation, Callback)>,
     durable_log_id: watch::Receiver<Option<LogId>>,
+    write_times: Arc<Mutex<WriteTimes>>,
     cache_bytes: u64,
     has_abandoned_log: bool,
     /// Whether the process started with the operator's permission to lose a majority.
     pub is_lost_majority_allowed: bool,
     pub last_vote_write: Arc<Mutex<Option<VoteWrite>>>,
     /// An injected fault: the time added to each sync.
-    pub sync_delay: watch::Sender<std::time::Duration>,
+    pub sync_delay: watch::Sender<Duration>,
 }
 
 impl LogStore {
@@ -85,14 +86,20 @@ impl LogStore {
             environment: environment.clone(),
             queue,
             durable_log_id: durable_log_id.subscribe(),
+            write_times: Arc::default(),
             cache_bytes: config.tuning.log_cache_bytes,
             has_abandoned_log: disk.metadata.has_abandoned_log(),
             is_lost_majority_allowed: disk.is_lost_majority_allowed,
             last_vote_write: Arc::default(),
             sync_delay: watch::Sender::default(),
         };
-        let writer =
-            Writer { disk, last_log_id, durable_log_id, sync_delay: store.sync_delay.subscribe() };
+        let writer = Writer {
+            times: store.write_times.clone(),
+            disk,
+            last_log_id,
+            durable_log_id,
+            sync_delay: store.sync_delay.subscribe(),
+        };
         let writer = lifecycle.track(writer.run(receiver, lifecycle.clone()));
         environment.spawn_worker("raft-log", writer);
         Ok(store)
@@ -116,6 +123,12 @@ impl LogStore {
 
     pub fn get_durable_log_id(&self) -> Option<LogId> {
         *self.durable_log_id.borrow()
+    }
+
+    /// Returns the duration of the last write, or of the one in progress if that is longer.
+    pub fn get_write_duration(&self) -> Duration {
+        let times = self.write_times.lock();
+        times.last_duration.max(times.start.map_or(Duration::ZERO, |start| start.elapsed()))
     }
 
     pub fn watch_durable_log_id(&self) -> watch::Receiver<Option<LogId>> {

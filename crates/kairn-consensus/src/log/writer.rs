@@ -1,13 +1,17 @@
 //! The one worker that changes the log's files, in order and with group commit.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kairn_coordinator::{
     generations::GenerationVector,
     rejoin::{Ballot, LogId},
 };
 use kairn_storage::StorageError;
-use tokio::sync::{mpsc, watch};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 use super::{disk::Disk, generations::write_generations};
 use crate::{
@@ -34,7 +38,15 @@ pub(super) enum Operation {
 /// Called once an operation is durable. It is dropped instead if the writer stops first.
 pub(super) type Callback = Box<dyn FnOnce() + Send>;
 
+#[derive(Default)]
+pub(super) struct WriteTimes {
+    pub last_duration: Duration,
+    /// The start of the write in progress.
+    pub start: Option<Instant>,
+}
+
 pub(super) struct Writer {
+    pub times: Arc<Mutex<WriteTimes>>,
     pub disk: Disk,
     pub last_log_id: Option<LogId>,
     pub durable_log_id: watch::Sender<Option<LogId>>,
@@ -50,6 +62,7 @@ impl Writer {
         let mut group = Vec::new();
         while let Some(1..) = lifecycle.run(queue.recv_many(&mut group, MAX_GROUP_SIZE)).await {
             let (operations, callbacks): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            let start = *self.times.lock().start.insert(Instant::now());
             if let Err(error) = self.write_group(operations) {
                 return lifecycle.fail(error.into());
             }
@@ -57,6 +70,7 @@ impl Writer {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
+            *self.times.lock() = WriteTimes { last_duration: start.elapsed(), start: None };
             self.durable_log_id.send_replace(self.last_log_id);
             callbacks.into_iter().for_each(|callback| callback());
         }

@@ -325,14 +325,13 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
     let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
     let mut network = crate::network::Network {
         learner_check: cluster.get_consensus(cluster.list_running()[0]).node.create_learner_check(),
-        reports: Arc::new(crate::reports::Reports::new(
-            ReplicaId(1),
-            &Default::default(),
-            tokio::sync::watch::Sender::default().subscribe(),
-        )),
+        reports: cluster.get_consensus(cluster.list_running()[0]).node.reports.clone(),
         payload_codec: None,
         transport: Arc::new(create_transport(&cluster, SENDER)),
-        detector: Arc::new(crate::detector::FailureDetector::new(&Default::default())),
+        detector: Arc::new(crate::detector::FailureDetector::new(
+            &Default::default(),
+            Arc::default(),
+        )),
         log: cluster.get_consensus(cluster.list_running()[0]).node.log.clone(),
         campaign_limit: Arc::default(),
     };

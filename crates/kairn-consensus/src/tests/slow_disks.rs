@@ -121,3 +121,24 @@ async fn replica_rejoins_while_each_commit_waits_for_a_slow_disk() {
         wait_until("the replica rejoins", || cluster.get_status(followers[1]).is_rejoined).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_and_rejoins_in_one_term_however_long_a_needed_follower_syncs() {
+    for delay_ms in [1600, 2900, 3500, 9000] {
+        let mut cluster = Cluster::launch(5).await;
+        let leader = cluster.wait_for_leader().await;
+        let (followers, term) = (cluster.list_followers(leader), cluster.get_status(leader).term);
+        cluster.kill(followers[0]).await;
+        cluster.kill(followers[1]).await;
+        set_sync_delays(&cluster, &followers[2..3], delay_ms);
+        for _ in 0..5 {
+            // The second entry waits for the sync of the first, and then for its own.
+            drop(cluster.get_consensus(leader).propose(Default::default()));
+            sleep_ms(10).await;
+            assert!(cluster.try_write(2 * delay_ms + 100).await, "delay_ms is {delay_ms}");
+        }
+        cluster.start(followers[1]).await;
+        wait_until("the replica rejoins", || cluster.get_status(followers[1]).is_rejoined).await;
+        assert_eq!(cluster.get_status(leader).term, term, "delay_ms is {delay_ms}");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kairn_protocol::Command;
 use kairn_replica::testing::get_replica_host;
 use tokio::time::Instant;
 
@@ -18,6 +19,9 @@ async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> [Durat
         fixture.cluster.start_replica(*id);
         fixture.wait_for_status(*id, |status| status.is_serving).await;
     }
+    // A purchase that meets a close waits for two commits, and only some runs would have one.
+    let first_close_ms = (fixture.cluster.wall_clock)() + 8_000;
+    fixture.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
     sleep_ms(2_000).await;
     let leader = fixture.find_leader().await;
     let followers = || replicas.iter().filter(|id| **id != leader).map(|id| get_replica_host(*id));

@@ -73,7 +73,7 @@ async fn stall_of_the_leader_does_not_use_up_the_funding_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn batch_settles_while_all_links_flap_and_a_member_does_not_answer() {
-    let (mut fixture, _, number) = freeze_open_batch(5).await;
+    let (fixture, _, number) = freeze_open_batch(5).await;
     let ids = (1..=5).map(ReplicaId);
     for _ in 0..3 {
         for id in ids.clone() {

@@ -6,7 +6,6 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
-from known_issue import check_promise, mark_known_issue
 from local_network import CheckError
 from running_network import shift_ports
 
@@ -72,10 +71,8 @@ def run_proxy(network, replica):
             proxy.reset_connections()
 
 
-def check_settlement(network, round_trip_ms, election_timeout_ms=540):
+def check_settlement(network, round_trip_ms):
     network.crash_nodes(*network.replicas)
-    for replica in network.replicas:
-        network.set_option(replica, "election_timeout_ms", str(election_timeout_ms))
     first, second, third = network.replicas
     with run_proxy(network, first) as first_proxy, run_proxy(network, second) as second_proxy:
         network.start_nodes(*network.replicas)
@@ -92,13 +89,8 @@ def check_settlement(network, round_trip_ms, election_timeout_ms=540):
             if f"settled batch_id={last_batch} " not in network.read_log(first):
                 raise CheckError(f"batch {last_batch} has not settled")
 
-        try:
-            network.wait_for_check(check_batch, SETTLEMENT_TIMEOUT_SECONDS)
-        except CheckError as error:
-            network.check_nodes_running()
-            check_promise(False, f"R13: {error} after {SETTLEMENT_TIMEOUT_SECONDS} s")
+        network.wait_for_check(check_batch, SETTLEMENT_TIMEOUT_SECONDS)
 
 
-@mark_known_issue("F336", is_race=True)
 def test_settles_with_a_high_latency_on_the_needed_link(network):
     check_settlement(network, round_trip_ms=700)
