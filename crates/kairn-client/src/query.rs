@@ -168,7 +168,7 @@ impl Client {
         let query = Query::ReportVerifications { ages_us: batches.iter().map(to_age).collect() };
         let mut client = create_settlement_client(servers.get_command_channel(&replica));
         let request = QueryRequest { query: encode(&query).into() };
-        let _ = timeout(ATTEMPT_TIMEOUT_STEP, client.query(request)).await;
+        let _ = timeout(self.timeout, client.query(request)).await;
     }
 
     /// Returns `None` if the answering replica has not frozen the batch.

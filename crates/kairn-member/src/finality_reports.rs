@@ -12,6 +12,9 @@ use crate::{MemberError, context::Context};
 /// A report waits from this long to twice as long, by the member's id, so that it delays no other
 /// member's statement. It covers all batches that were verified meanwhile.
 const MIN_DELAY_MS: u64 = 500;
+/// A slower report is repeated. Its replica, which may have stalled, would count the delay as this node's.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
+const MAX_ATTEMPTS: usize = 3;
 
 pub(crate) type VerificationSender = mpsc::Sender<(BatchId, Instant)>;
 
@@ -27,7 +30,13 @@ pub(crate) fn create_reporter(
             let later = std::iter::from_fn(|| receiver.try_recv().ok());
             let batches =
                 Vec::from_iter([first].into_iter().chain(later).take(MAX_REPORTED_BATCHES));
-            context.client.report_verifications(&batches).await;
+            for _ in 0..MAX_ATTEMPTS {
+                let start = Instant::now();
+                context.client.report_verifications(&batches).await;
+                if start.elapsed() <= MAX_ROUND_TRIP {
+                    break;
+                }
+            }
         }
         Ok(())
     };

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use kairn_platform::Environment;
 use kairn_protocol::{Capability, Genesis, NetworkId, Rules};
 use kairn_storage::{Format, StorageError, read_value, write_value};
+use tokio::task::JoinSet;
 
 use crate::{
     ReplicaConfig, ReplicaError, leader,
@@ -20,6 +21,7 @@ use crate::{
 const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 2 };
 /// The same contents. Release 0.6.0 replaces it when rules 5 are activated.
 const EARLY_OWNER_FORMAT: Format = Format { version: 1, ..OWNER_FORMAT };
+const SHARING_TIMEOUT: Duration = Duration::from_secs(5);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// A starting peer needs less than this to find this replica at one of its addresses.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -144,15 +146,18 @@ pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaEr
 /// Passes the members' reports of their verifications to each peer, once. A peer that misses some shows
 /// a lower count.
 pub(crate) async fn share_verifications(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut calls = JoinSet::new();
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
+        while calls.try_join_next().is_some() {}
         node.timelines.close_verifications();
         let unshared = node.timelines.take_unshared();
-        if !unshared.is_empty() {
-            let request = PeerRequest::ShareVerifications(unshared);
-            let share =
-                |id| tokio::time::timeout(HEALTH_INTERVAL, node.peers.call::<()>(id, &request));
-            join_all(node.peers.list_peers().into_iter().map(share)).await;
+        for id in node.peers.list_peers().into_iter().filter(|_| !unshared.is_empty()) {
+            let (peers, request) =
+                (node.peers.clone(), PeerRequest::ShareVerifications(unshared.clone()));
+            calls.spawn(async move {
+                let _ = tokio::time::timeout(SHARING_TIMEOUT, peers.call::<()>(id, &request)).await;
+            });
         }
     }
 }

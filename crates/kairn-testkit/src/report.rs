@@ -110,9 +110,11 @@ fn count_light_demands(demands: &[u64], mut capacity: u64) -> usize {
 /// close. A batch that froze late also collected through the closes that were skipped after its own.
 fn list_intervals(reports: &[BatchReport], plan: &RunPlan) -> Vec<Range<usize>> {
     let closes_ms = Vec::from_iter(reports.iter().map(|it| it.certificate.result.close_time_ms));
-    let to_index = |close_ms: &u64| {
-        (close_ms.saturating_sub(closes_ms[0]) / plan.parameters.batch_interval_ms) as usize
-    };
+    divide_schedule(&closes_ms, plan.parameters.batch_interval_ms)
+}
+
+fn divide_schedule(closes_ms: &[u64], interval_ms: u64) -> Vec<Range<usize>> {
+    let to_index = |close_ms: &u64| (close_ms.saturating_sub(closes_ms[0]) / interval_ms) as usize;
     let starts = Vec::from_iter(closes_ms.iter().map(to_index));
     let ends = starts.iter().skip(1).copied().chain(starts.last().map(|start| start + 1));
     starts.iter().zip(ends).map(|(start, end)| *start..end).collect()
@@ -348,6 +350,12 @@ impl BatchRow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_batch_gets_the_intervals_whose_closes_were_skipped() {
+        assert_eq!(divide_schedule(&[5000, 5200, 6000, 6200], 200), [0..1, 1..5, 5..6, 6..7]);
+        assert!(divide_schedule(&[], 200).is_empty());
+    }
 
     #[test]
     fn light_demands_are_those_below_the_fair_share() {

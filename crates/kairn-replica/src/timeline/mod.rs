@@ -32,7 +32,7 @@ pub(crate) struct Timelines(Mutex<State>);
 struct State {
     records: BTreeMap<BatchId, CloseRecord>,
     /// Reported to this replica, and not yet sent to its peers.
-    unshared: Vec<Verification>,
+    unshared: BTreeMap<(BatchId, MemberId), u64>,
     totals: CloseTotals,
 }
 
@@ -133,7 +133,8 @@ impl Timelines {
         totals.add_steps(record.iter_steps().filter(|(step, _)| *step != CloseStep::Verification));
     }
 
-    /// Records that `member` verified each batch that many microseconds ago.
+    /// Records that `member` verified each batch that many microseconds ago. A report's delay on the way
+    /// makes its time too late, so a repetition may correct it.
     pub fn add_report(&self, member: MemberId, ages_us: &[(BatchId, u64)]) {
         let (State { records, unshared, .. }, now) = (&mut *self.0.lock(), Instant::now());
         for &(batch_id, age_us) in ages_us {
@@ -141,14 +142,15 @@ impl Timelines {
             let Some(clock) = record.clock else { continue };
             let time_us = clock.to_offset_us(now).saturating_sub(age_us);
             if record.verifications.add_time(member, time_us) {
-                unshared.push((batch_id, member, time_us));
+                unshared.insert((batch_id, member), time_us);
             }
         }
     }
 
     /// Returns the reports that the peers have yet to get.
     pub fn take_unshared(&self) -> Vec<Verification> {
-        std::mem::take(&mut self.0.lock().unshared)
+        let unshared = std::mem::take(&mut self.0.lock().unshared).into_iter();
+        unshared.map(|((batch_id, member), time_us)| (batch_id, member, time_us)).collect()
     }
 
     /// Adds the reports that a peer received.
@@ -161,16 +163,14 @@ impl Timelines {
         }
     }
 
-    /// Ends the last step of each batch that has every member's report, or has waited long enough.
+    /// Ends the last step of each batch that is older than `VERIFICATION_TIMEOUT`.
     pub fn close_verifications(&self) {
         let (State { records, totals, .. }, now) = (&mut *self.0.lock(), Instant::now());
         for record in records.values_mut().filter(|it| !it.verifications.is_closed()) {
             let times = record.clock.zip(record.get_step_end_us(CloseStep::Statements));
             let Some((clock, settled_us)) = times else { continue };
             let wait = Duration::from_micros(clock.to_offset_us(now).saturating_sub(settled_us));
-            if record.verifications.get_count() >= record.member_count
-                || wait >= VERIFICATION_TIMEOUT
-            {
+            if wait >= VERIFICATION_TIMEOUT {
                 record.verifications.close();
                 totals.add_steps(record.iter_steps().filter(|it| it.0 == CloseStep::Verification));
             }

@@ -1,6 +1,6 @@
 //! What this replica observes of one batch's close.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use kairn_ledger::AnswerState;
 use kairn_protocol::{
@@ -29,18 +29,22 @@ impl CloseClock {
 pub(super) struct Completions {
     /// In ascending order.
     times_us: Vec<(u64, MemberId)>,
-    members: BTreeSet<MemberId>,
+    members: BTreeMap<MemberId, u64>,
     summary: Option<MemberTimes>,
     is_closed: bool,
 }
 
 impl Completions {
-    /// Returns whether this is the member's first time, which alone counts.
+    /// Returns whether this is the member's earliest time so far, which alone counts.
     pub fn add_time(&mut self, member: MemberId, time_us: u64) -> bool {
-        if self.is_closed || !self.members.insert(member) {
+        if self.is_closed || self.members.get(&member).is_some_and(|known_us| *known_us <= time_us)
+        {
             return false;
         }
         let times = &mut self.times_us;
+        if self.members.insert(member, time_us).is_some() {
+            times.retain(|it| it.1 != member);
+        }
         times.insert(times.partition_point(|it| it.0 <= time_us), (time_us, member));
         let get_percentile = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
         let (last_us, last_member) = get_percentile(100);
@@ -56,10 +60,6 @@ impl Completions {
     pub fn get_last_delay_us(&self) -> Option<(MemberId, u64)> {
         let [(previous_us, _), (last_us, member)] = *self.times_us.last_chunk()?;
         (last_us > previous_us).then_some((member, last_us - previous_us))
-    }
-
-    pub fn get_count(&self) -> u32 {
-        self.summary.map_or(0, |summary| summary.count)
     }
 
     pub fn is_closed(&self) -> bool {

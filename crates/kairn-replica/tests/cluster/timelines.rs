@@ -67,9 +67,10 @@ async fn steps_add_up_to_the_last_verification_and_name_the_last_members() {
     }
     let certificate = fixture.operator.get_batch(batch_id).await.unwrap().unwrap().certificate;
     let expected_ms = (fixture.cluster.wall_clock)() - certificate.unwrap().result.close_time_ms;
-    // Neither the delay of a report nor its repetition counts.
+    // The earliest time counts, so a report corrects one that was delayed on its way.
     sleep_ms(700).await;
     for (member, time) in fixture.members.iter().zip(verification_times) {
+        member.report_verifications(&[(batch_id, Instant::now())]).await;
         member.report_verifications(&[(batch_id, time), (BatchId(999), time)]).await;
         member.report_verifications(&[(batch_id, Instant::now())]).await;
     }

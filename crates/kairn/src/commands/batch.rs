@@ -119,6 +119,8 @@ fn format_batch(batch: &BatchOutput, directory: &Directory) -> String {
         ]
     });
     let table = format_table([">round", "excluded", "funding call", "asset", ">shortfall"], rows);
-    let table = if exclusions.is_empty() { String::new() } else { format!("{table}\n") };
-    format!("{}\n{table}{steps}", format_fields(fields))
+    let table = if exclusions.is_empty() { "" } else { &table };
+    let fields = format_fields(fields);
+    let sections = [&fields, &steps, table].map(str::trim_end);
+    Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty())).join("\n\n")
 }

@@ -6,6 +6,7 @@ use super::{
     RunTimings,
     table::{ABSENT, format_share, format_table},
 };
+use crate::DEALER;
 
 /// The first seven are shares of the time of a process's cores, and the others of the elapsed time.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -85,12 +86,14 @@ fn summarise_nodes(kind: &str, mut nodes: Vec<(String, Option<Usage>)>) -> Vec<V
         usage.as_ref().and_then(Shares::from_usage).map_or(0.0, |it| it.compute_busy())
     };
     nodes.sort_by(|left, right| get_busy(&left.1).total_cmp(&get_busy(&right.1)));
-    let rows =
-        [("median", 50), ("90th percentile", 90), ("busiest", 100)].map(|(rank, percent)| {
-            let (name, usage) = &nodes[(nodes.len() * percent).div_ceil(100) - 1];
-            create_row(format!("{kind} {name} ({rank})"), *usage)
-        });
-    rows.into()
+    let ranks = [("busiest", 100), ("90th percentile", 90), ("median", 50)];
+    let mut ranks =
+        Vec::from(ranks.map(|(rank, percent)| (rank, (nodes.len() * percent).div_ceil(100) - 1)));
+    ranks.dedup_by_key(|(_, index)| *index);
+    let create_ranked_row = |(rank, index): (&str, usize)| {
+        create_row(format!("{kind} {} ({rank})", nodes[index].0), nodes[index].1)
+    };
+    ranks.into_iter().rev().map(create_ranked_row).collect()
 }
 
 pub(super) fn format_machines(timings: &RunTimings) -> String {
@@ -116,6 +119,13 @@ pub(super) fn format_machines(timings: &RunTimings) -> String {
         (name, Some(*usage))
     });
     rows.extend(summarise_nodes("member", processes.collect()));
+    let dealer = timings.members.iter().find(|member| member.id == DEALER);
+    let process = dealer.and_then(|it| it.process).filter(|_| timings.member_processes.len() > 3);
+    rows.extend(
+        process.map(|it| {
+            create_row("the dealer".to_owned(), timings.member_processes.get(&it).copied())
+        }),
+    );
     let headers = [
         "Node",
         ">Cores",

@@ -16,7 +16,8 @@ use super::{
 const MAX_ROWS_PER_PHASE: usize = 4;
 /// A machine has more work from this multiple of the median's.
 const MORE_WORK_FACTOR: f64 = 2.0;
-/// A machine is slower if its stolen share, or its share in fdatasync, exceeds the median's by this.
+/// A machine is slower if its stolen share, or its share in fdatasync, exceeds the median's by this. It is
+/// saturated if it was idle for less.
 const SLOWER_SHARE: f64 = 0.05;
 /// A lag behind the 90% of less than this share of the phase's time is no tail.
 const MIN_TAIL_SHARE: f64 = 0.1;
@@ -51,6 +52,7 @@ impl Condition {
         let causes = [
             (has_more_work, "more work"),
             (exceeds(|it| it.stolen), "slower machine: stolen time"),
+            (self.shares.is_some_and(|it| it.idle + it.io_wait < SLOWER_SHARE), "no idle core"),
             (!has_more_work && exceeds(|it| it.sync), "slower machine: disk"),
         ];
         causes.into_iter().filter_map(|(applies, cause)| applies.then_some(cause)).collect()
@@ -218,8 +220,10 @@ pub(super) fn format_tail(timings: &RunTimings) -> String {
 
 #[test]
 fn cause_of_a_tail_is_how_the_machine_differs_from_the_median() {
-    let create_condition =
-        |work, stolen| Condition { work, shares: Some(Shares { stolen, ..Shares::default() }) };
+    let create_condition = |work, stolen| Condition {
+        work,
+        shares: Some(Shares { stolen, idle: 0.5, ..Shares::default() }),
+    };
     let cases = [
         (create_condition(50.0, 0.01), 200.0, "more work"),
         (create_condition(10.0, 0.3), 200.0, "slower machine: stolen time"),
