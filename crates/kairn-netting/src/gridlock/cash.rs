@@ -7,8 +7,11 @@ use std::{
 
 use super::{items::MAX_SUM, solver::Solver};
 
-/// The most purchases of one member that a search for a path reads.
-const PATH_SCAN_LIMIT: usize = 64;
+/// The most purchases of one member that a search for a path reads, and the most that it may use.
+const PATH_READ_LIMIT: usize = 4096;
+const PATH_USABLE_LIMIT: usize = 64;
+/// A member's purchases are scattered, so reading one takes as long as this many other operations.
+const RANDOM_READ_OPERATIONS: usize = 4;
 /// A dropped resale counts this many times its value, because it may cause further drops.
 const RESALE_FACTOR: i64 = 2;
 
@@ -28,13 +31,9 @@ impl Solver {
         while !self.budget.is_exhausted() && self.cash_slacks.iter().any(|slack| *slack < 0) {
             self.budget.add_operations(self.cash_slacks.len());
             for member in 0..self.cash_slacks.len() {
-                let shortfall = -self.cash_slacks[member];
-                if shortfall <= 0 || self.budget.is_exhausted() {
-                    continue;
-                }
-                if let Err(is_reached) = self.drop_cheapest_path(member)
-                    && !self.drop_sales_to(&is_reached, shortfall)
-                    && !self.drop_purchases(member, shortfall)
+                if let Err(is_reached) = self.drop_paths(member)
+                    && !self.drop_sales_to(&is_reached, -self.cash_slacks[member])
+                    && !self.drop_purchases(member, -self.cash_slacks[member])
                 {
                     return;
                 }
@@ -42,15 +41,31 @@ impl Solver {
         }
     }
 
-    /// Ends the shortfall of `origin` by dropping one purchase at each hop of a path to a member with
-    /// enough slack. The search is A* on the weighted value dropped. If there is no path, it returns
+    /// Ends the shortfall of `member` along paths, in ever smaller parts if no path carries all of it.
+    /// If that fails within the budget, it returns whether each member was reached by the last search.
+    pub fn drop_paths(&mut self, member: usize) -> Result<(), Vec<bool>> {
+        let (mut relief, min_relief) = (i64::MAX, self.get_median_amount() / 2);
+        while self.cash_slacks[member] < 0 && !self.budget.is_exhausted() {
+            relief = relief.min(-self.cash_slacks[member]);
+            if let Err(is_reached) = self.drop_cheapest_path(member, relief) {
+                relief /= 2;
+                if relief <= min_relief {
+                    return Err(is_reached);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the slack of `origin` by at least `relief`, by dropping one purchase at each hop of a path
+    /// to a member with enough slack. The search is A* on the weighted value dropped. If there is no path, it returns
     /// whether each member was reached.
-    fn drop_cheapest_path(&mut self, origin: usize) -> Result<(), Vec<bool>> {
+    fn drop_cheapest_path(&mut self, origin: usize, relief: i64) -> Result<(), Vec<bool>> {
         let member_count = self.cash_slacks.len();
         let mut is_reached = vec![false; member_count];
         // By member: the least estimate of a path through it, and that path's last item.
         let mut labels = vec![(i128::MAX, 0); member_count];
-        let mut heap = BinaryHeap::from([Reverse((0, -self.cash_slacks[origin], 0, origin))]);
+        let mut heap = BinaryHeap::from([Reverse((0, relief, 0, origin))]);
         self.budget.add_operations(member_count);
         while let Some(Reverse((_, shortfall, cost, mut member))) = heap.pop() {
             if std::mem::replace(&mut is_reached[member], true) {
@@ -67,15 +82,18 @@ impl Solver {
             let purchases = self.lists.purchases.get(member);
             let end = self.find_class_items(shortfall).end as u32;
             let purchases = &purchases[..purchases.partition_point(|index| *index < end)];
-            self.budget.add_operations(1 + purchases.len().min(PATH_SCAN_LIMIT));
-            for index in purchases.iter().rev().take(PATH_SCAN_LIMIT).map(|it| *it as usize) {
+            let (mut read_count, mut usable_count) = (0, 0);
+            for index in purchases.iter().rev().take(PATH_READ_LIMIT).map(|it| *it as usize) {
                 let item = &self.items[index];
+                read_count += 1;
+                if !item.is_selected || item.amount < shortfall || !self.can_toggle(item) {
+                    continue;
+                }
+                usable_count += 1;
                 let seller = usize::from(item.seller);
-                if is_reached[seller]
-                    || !item.is_selected
-                    || item.amount < shortfall
-                    || !self.can_toggle(item)
-                {
+                if usable_count > PATH_USABLE_LIMIT {
+                    break;
+                } else if is_reached[seller] {
                     continue;
                 }
                 let next_shortfall = (item.amount - self.cash_slacks[seller].max(0)).max(0);
@@ -88,6 +106,7 @@ impl Solver {
                     self.budget.add_operations(2);
                 }
             }
+            self.budget.add_operations(1 + RANDOM_READ_OPERATIONS * read_count);
         }
         Err(is_reached)
     }
@@ -159,6 +178,7 @@ impl Solver {
     /// Returns the cheapest purchases of `member` that remove `shortfall`, or a cheaper single one.
     fn choose_purchases(&mut self, member: usize, shortfall: i64) -> Vec<Purchase> {
         let indexes = self.lists.purchases.get(member);
+        self.budget.add_operations(RANDOM_READ_OPERATIONS * indexes.len());
         self.budget.add_sort(indexes.len());
         let items = indexes.iter().map(|&index| (index as usize, &self.items[index as usize]));
         let items = items.filter(|(_, item)| item.is_selected && item.amount > 0);

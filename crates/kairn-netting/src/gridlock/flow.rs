@@ -14,10 +14,13 @@ use super::{
 
 /// The largest amount of a window is that of the previous one divided by this.
 const AMOUNT_DIVISOR: i64 = 3;
-/// See [`Solver::get_window`]. Exchanges of smaller items cost more in later rounds than they gain.
-const FLOW_WINDOW_DIVISOR: usize = 4;
+/// A later window has this part of the items, or of those that securities may block, or this many
+/// items per member, whichever is most. Each round lets the blocked ones unblock each other.
+const FLOW_WINDOW_DIVISOR: usize = 16;
+const CONSTRAINED_WINDOW_DIVISOR: usize = 3;
+const WINDOW_LENGTH_PER_MEMBER: usize = 64;
+/// Exchanges of smaller items cost more in the later rounds than they gain.
 const EXCHANGE_WINDOW_DIVISOR: usize = 32;
-const WINDOW_END_FACTOR: usize = 4;
 const MIN_WINDOW_LENGTH: usize = 4096;
 /// Exchanges stop once a window's largest amount is at most this many times the median.
 const MIN_EXCHANGE_MULTIPLE: i64 = 16;
@@ -74,6 +77,9 @@ impl Solver {
         let (mut max_amount, median_amount) = (self.items[0].amount, self.get_median_amount());
         let (mut network, mut retry_count) = (Network::default(), 0);
         let mut window = 0..self.paid_count;
+        let window_length = (self.paid_count / FLOW_WINDOW_DIVISOR)
+            .max(self.lists.deliveries.count_values() / CONSTRAINED_WINDOW_DIVISOR)
+            .max(self.cash_slacks.len() * WINDOW_LENGTH_PER_MEMBER);
         while !self.budget.is_low() {
             let Some(is_resolved) = self.run_flow_round(window.clone(), &mut network) else {
                 return;
@@ -83,19 +89,21 @@ impl Solver {
             } else if max_amount <= median_amount {
                 return;
             } else {
-                max_amount = median_amount.max(max_amount / AMOUNT_DIVISOR);
+                let limit = median_amount.max(max_amount / AMOUNT_DIVISOR);
+                // This skips a range of sizes that no item has.
+                max_amount = limit.min(self.items[self.find_class_items(limit).start].amount);
                 if is_resolved && max_amount / MIN_EXCHANGE_MULTIPLE > median_amount {
-                    self.exchange_items(self.get_window(window.start, EXCHANGE_WINDOW_DIVISOR));
+                    let length = self.paid_count / EXCHANGE_WINDOW_DIVISOR;
+                    self.exchange_items(self.get_window(window.start, length));
                 }
             }
-            window = self.get_window(self.find_class_items(max_amount).start, FLOW_WINDOW_DIVISOR);
+            window = self.get_window(self.find_class_items(max_amount).start, window_length);
         }
     }
 
-    /// Returns the window from `start` that has at least the items' count divided by `divisor`.
-    fn get_window(&self, start: usize, divisor: usize) -> Range<usize> {
-        let length = (self.paid_count / divisor).max(MIN_WINDOW_LENGTH);
-        start..self.paid_count.min(WINDOW_END_FACTOR * start + length)
+    /// Returns the window from `start` with `length` items, plus as many as precede it.
+    fn get_window(&self, start: usize, length: usize) -> Range<usize> {
+        start..self.paid_count.min(2 * start + length.max(MIN_WINDOW_LENGTH))
     }
 
     /// Returns whether the flow removed every shortfall, before rounding, or `None` for lack of budget.
@@ -207,8 +215,11 @@ impl Solver {
     /// Drops items that were not in the network, so that the next flow can remove every shortfall.
     fn drop_across_cut(&mut self, flow: &Flow) {
         let is_cut_off = Vec::from_iter((0..flow.prices.len()).map(|it| flow.is_cut_off(it)));
-        if !self.drop_sales_to(&is_cut_off, flow.shortfalls.iter().sum()) {
-            for (member, shortfall) in flow.shortfalls.iter().enumerate() {
+        if self.drop_sales_to(&is_cut_off, flow.shortfalls.iter().sum()) {
+            return;
+        }
+        for (member, shortfall) in flow.shortfalls.iter().enumerate() {
+            if *shortfall > 0 && self.drop_paths(member).is_err() {
                 self.drop_purchases(member, (*shortfall).min(-self.cash_slacks[member]));
             }
         }

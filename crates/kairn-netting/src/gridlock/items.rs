@@ -12,6 +12,7 @@ pub(super) const MAX_SUM: i64 = 1 << 61;
 pub(super) const AMPLE_POSITION: u32 = 0;
 /// The cost of dropping one unit of value of weight 1.
 const COST_PER_WEIGHT: u16 = 16;
+pub(super) const MAX_COST: u16 = COST_PER_WEIGHT * u8::MAX as u16;
 /// Weights are rounded down to this many significant bits, which bounds the arcs of a pair.
 const WEIGHT_BITS: u32 = 3;
 /// Amounts that agree in this many bits after the highest are of one size class.

@@ -31,7 +31,7 @@ use solver::Solver;
 
 use crate::Parallelism;
 
-const BASE_OPERATION_LIMIT: u64 = 1 << 22;
+const BASE_OPERATION_LIMIT: u64 = 1 << 25;
 const OPERATION_LIMIT_PER_CANDIDATE: u64 = 256;
 
 /// A trade that may be selected or not. Its amount or its quantity may be 0.

@@ -11,7 +11,7 @@ use super::budget::Budget;
 /// Above the cost of any path: `MAX_MEMBERS` arcs that each cost less than 2^12.
 const SHORTFALL_COST: i32 = 1 << 24;
 /// A block has the square root of the arc count divided by this, plus the minimum.
-const BLOCK_SIZE_DIVISOR: usize = 4;
+const BLOCK_SIZE_DIVISOR: usize = 2;
 const MIN_BLOCK_SIZE: usize = 8;
 const NO_NODE: u16 = u16::MAX;
 

@@ -1,15 +1,15 @@
 //! The selection during the search, and the primitive changes of it. Any position may be short.
 
-use std::{cmp::Reverse, ops::Range};
+use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
 use super::{
     Problem,
     budget::Budget,
-    items::{ArcGroups, Item, ItemLists, ItemTable, MAX_SUM, get_size_class},
+    items::{ArcGroups, Item, ItemLists, ItemTable, MAX_COST, MAX_SUM, get_size_class},
 };
-use crate::Parallelism;
+use crate::{Parallelism, grouping::Grouped};
 
 /// The passes over the items that indexing them and checking the result take.
 const SETUP_PASS_COUNT: usize = 12;
@@ -117,16 +117,19 @@ impl Solver {
 
     /// Selects the items that fit by themselves: by descending cost, then largest first.
     pub fn select_fitting_items(&mut self) {
-        let indexes = (0..self.items.len()).filter(|index| !self.items[*index].is_selected);
-        let mut entries = Vec::from_iter(indexes.map(|it| (self.items[it].cost, it as u32)));
-        self.budget.add_operations(self.items.len() + entries.len());
-        entries.sort_by_key(|(cost, _)| Reverse(*cost));
+        let items = (0u32..).zip(&self.items).filter(|(_, item)| !item.is_selected);
+        // The passes read only these entries, in sequence, until the cash suffices for one.
+        let entries = items.map(|(index, item)| {
+            (usize::from(MAX_COST - item.cost), (item.amount, item.buyer, index))
+        });
+        let mut entries = Grouped::new(usize::from(MAX_COST), entries).into_values();
+        self.budget.add_operations(2 * self.items.len());
         for _ in 0..MAX_FITTING_PASSES {
             let entry_count = entries.len();
             self.budget.add_operations(entry_count);
-            entries.retain(|&(_, index)| {
+            entries.retain(|&(amount, buyer, index)| {
                 let item = &self.items[index as usize];
-                let is_fitting = item.amount <= self.cash_slacks[usize::from(item.buyer)]
+                let is_fitting = amount <= self.cash_slacks[usize::from(buyer)]
                     && item.quantity <= self.securities_slacks[item.seller_position as usize];
                 if is_fitting {
                     self.toggle_item(index as usize);

@@ -61,21 +61,39 @@ fn comes_near_the_exact_optimum_of_small_problems() {
     assert!(percentage_sum >= 98 * seed_count, "the percentages sum to {percentage_sum}");
 }
 
-/// A member's purchases beyond its cash and its sales cannot settle, which gives a simple upper bound.
+/// Asserts that the result is within `max_gap` points of a simple upper bound: a member's purchases
+/// beyond its cash and its sales cannot settle. Every weight must be 1.
+fn check_gap(scenario: &Scenario, member_count: u16, max_gap: u128) {
+    let all_trades = vec![true; scenario.candidates.len()];
+    let cash_slacks = &scenario.compute_slacks(&all_trades)[..member_count.into()];
+    let shortfall: u128 = cash_slacks.iter().map(|slack| slack.min(&0).unsigned_abs()).sum();
+    let bound = 100 - 100 * shortfall / scenario.compute_value(&all_trades);
+    let percentage = scenario.compute_percentage(&scenario.resolve());
+    assert!(percentage + max_gap >= bound, "{percentage}% settled, with a bound of {bound}%");
+}
+
 #[test]
 fn settles_nearly_all_that_the_net_debits_allow() {
-    for (cash_per_mille, is_tight) in [(2, false), (2, true), (0, false)] {
+    for (cash_per_mille, is_tight, max_gap) in [(2, false, 2), (2, true, 5), (0, false, 2)] {
+        let market = Market { cash_per_mille, is_tight, ..GRIDLOCKED_MARKET };
         for seed in 0..3 {
-            let market = Market { cash_per_mille, is_tight, ..GRIDLOCKED_MARKET };
-            let scenario = Scenario::generate(market, seed);
-            let all_trades = vec![true; market.trade_count];
-            let cash_slacks = &scenario.compute_slacks(&all_trades)[..market.member_count.into()];
-            let shortfall: u128 = cash_slacks.iter().map(|it| it.min(&0).unsigned_abs()).sum();
-            let bound = 100 - 100 * shortfall / scenario.compute_value(&all_trades);
-            let percentage = scenario.compute_percentage(&scenario.resolve());
-            let max_gap = if is_tight { 5 } else { 2 };
-            assert!(percentage + max_gap >= bound, "seed {seed}: {percentage}% of {bound}%");
+            check_gap(&Scenario::generate(market, seed), market.member_count, max_gap);
         }
+    }
+}
+
+/// No smaller trades make up for the rounding, and a shortfall can exceed every single trade.
+#[test]
+fn settles_trades_of_only_one_or_two_sizes() {
+    let market = Market { trade_count: 20_000, member_count: 40, ..GRIDLOCKED_MARKET };
+    for (seed, amounts) in
+        [(0, [7001; 3]), (1, [7001; 3]), (2, [3, 3, 21_001]), (3, [3, 3, 21_001])]
+    {
+        let mut scenario = Scenario::generate(market, seed);
+        for (candidate, amount) in scenario.candidates.iter_mut().zip(amounts.iter().cycle()) {
+            candidate.amount = *amount;
+        }
+        check_gap(&scenario, market.member_count, 3);
     }
 }
 
