@@ -161,7 +161,11 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
         history_epoch: view.and_then(|view| view.epochs.last().copied()),
         history_copies: HistoryCopies::from_statuses(&storage),
         pending_rules: (activation.ok().flatten())
-            .filter(|(_, version)| view.is_some_and(|view| view.rules_version < *version))
+            .filter(|(_, version)| {
+                view.is_some_and(|view| {
+                    !Rules::new(view.rules_version).includes(Rules::new(*version))
+                })
+            })
             .map(|(first_batch, version)| PendingRules { version, first_batch }),
         schedule_slip: replicas.iter().filter_map(|it| it.slip).max_by_key(|slip| slip.slip_ms),
         problems: merge_problems(&replicas, is_available, view),

@@ -236,7 +236,7 @@ pub async fn activate_rules(
     if has_explicit_batch && first_batch < requested_batch {
         let active_version = client.get_network().await?.rules_version;
         ensure!(
-            version <= active_version,
+            Rules::new(active_version).includes(Rules::new(version)),
             DefiniteFailure(format!(
                 "rules version {version} already applies from batch {first_batch}; to postpone \
                  it, first run `activate-rules {active_version} --first-batch {first_batch}`"
