@@ -33,6 +33,7 @@ pub struct Work {
     pub loaded_count: u64,
     /// The trades that were given to the gridlock solver, or 0 if it did not run.
     pub gridlock_trade_count: u64,
+    pub gridlock_operations: u64,
     /// A work limit stopped the search, so a trade that could settle may have rolled, or have a
     /// blocker that no longer holds. The next close continues the search.
     pub is_unfinished: bool,

@@ -63,6 +63,7 @@ pub(super) fn get_instrument(shard: usize, book: usize) -> AssetId {
     AssetId((book * SHARD_COUNT + shard) as u32)
 }
 
+#[inline]
 pub(super) fn convert_to_age(batch_id: BatchId) -> u32 {
     batch_id.0.min((1 << AGE_BITS) - 1) as u32
 }

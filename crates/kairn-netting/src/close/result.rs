@@ -93,10 +93,14 @@ fn list_trade_changes(
 ) -> (ByMember<TradeChange>, ShardTotals) {
     let rolled = decision.rolled.iter().map(|&(index, blocker)| (index, None, Some(blocker)));
     let waiting = shard.iter_waiting_changes().map(|(index, old, new)| (index, Some(old), new));
-    let (mut totals, mut changes) = (ShardTotals::default(), Vec::new());
+    let mut changes = Vec::with_capacity(decision.rolled.len() + decision.waiting.len());
+    let mut totals = ShardTotals::default();
+    if decision.rolled.len() + decision.waiting.len() > 0 {
+        totals.cash = vec![0; member_count];
+        totals.summaries = vec![BacklogSummary::default(); member_count];
+    }
+    decision.rolled.iter().for_each(|it| shard.prefetch_item(it.0));
     for (index, old, new) in rolled.chain(waiting) {
-        totals.cash.resize(member_count, 0);
-        totals.summaries.resize(member_count, BacklogSummary::default());
         let item = shard.get_item(index);
         let sign = i64::from(old.is_some()) - i64::from(new.is_some());
         let amount = i128::from(sign) * i128::from(item.amount);

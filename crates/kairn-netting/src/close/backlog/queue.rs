@@ -2,6 +2,8 @@
 //!
 //! It is a B-tree of two levels. Each chunk knows the least size class of its entries.
 
+use kairn_protocol::prefetch_line;
+
 /// The most entries of a chunk.
 const CHUNK_LENGTH: usize = 128;
 /// Chunks grow by this many entries, because doubling would waste a quarter of the memory.
@@ -190,6 +192,19 @@ impl<const IS_GROUPED: bool> Queue<IS_GROUPED> {
                 }
             }
             (cursor.chunk, cursor.offset) = (cursor.chunk + 1, 0);
+        }
+    }
+
+    /// Returns the entry `distance` after `cursor`, if it is in the same chunk.
+    #[inline]
+    pub fn peek_entry(&self, cursor: &Cursor, distance: usize) -> Option<&Entry> {
+        self.chunks.get(cursor.chunk as usize)?.entries.get(usize::from(cursor.offset) + distance)
+    }
+
+    #[inline]
+    pub(super) fn prefetch_chunks(&self) {
+        if let Some(chunk) = self.chunks.first() {
+            prefetch_line(&chunk.entries, 0);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
-use kairn_protocol::MemberId;
+use kairn_protocol::{MemberId, prefetch_line};
 
 use super::{
     queue::{Entry, Queue, UNBLOCKED, get_size_class},
@@ -111,6 +111,22 @@ impl BacklogShard {
     pub fn find_seller(&self, key: SlotKey) -> Option<&Seller> {
         let book = self.get_book(key.book)?;
         Some(&book.sellers[book.find_seller_index(key.member).ok()?])
+    }
+
+    #[inline]
+    pub fn prefetch_trade(&self, index: u32) {
+        prefetch_line(std::slice::from_ref(self.store.get_record(index)), 0);
+    }
+
+    #[inline]
+    pub fn prefetch_sellers(&self, book: u16) {
+        self.get_book(book)
+            .inspect(|book| prefetch_line(&book.sellers, size_of_val(&book.sellers[..]) / 2));
+    }
+
+    #[inline]
+    pub fn prefetch_sales(&self, book: u16) {
+        self.get_book(book).inspect(|book| book.sales.prefetch_chunks());
     }
 
     /// Returns every position with a waiting sale, in ascending order.

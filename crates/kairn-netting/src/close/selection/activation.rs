@@ -23,6 +23,7 @@ use crate::{
         record::{Record, get_instrument},
     },
     cover::get_capped_cover,
+    prefetch::PREFETCH_COUNT,
 };
 
 /// A receipt may fail, so a position selects at most this many waiting debits beyond its cover, plus
@@ -31,6 +32,8 @@ const BASE_SPECULATIVE_COUNT: u64 = 1024;
 const SPECULATIVE_PER_TRADE: u64 = 2;
 /// The most times that the receipts of selected purchases raise the capacities of cash.
 const MAX_CASH_ROUNDS: usize = 64;
+
+const PREFETCH_DISTANCE: usize = 8;
 
 /// What to do with a waiting trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +114,9 @@ impl Context<'_> {
             queue.find_next(&mut cursor, get_size_class(limit))
         } {
             scan.visits += 1;
+            if let Some(later) = queue.peek_entry(&cursor, PREFETCH_DISTANCE) {
+                self.backlog.shards[usize::from(later.tag)].prefetch_trade(later.index);
+            }
             let (record, shard) = (self.backlog.get_cash_record(&entry), usize::from(entry.tag));
             let is_barred = record.quantity > 0 && self.is_staying_out(record.seller());
             let is_deliverable = || {
@@ -218,12 +224,25 @@ impl Solver<'_, '_> {
         if waiting.store.count_trades() == 0 {
             return overdue;
         }
+        self.shards[0].reserve_loads(cash_activations.len() + waiting.notes.len());
         for index in 0..self.shards[0].table.slots.len() as u32 {
             self.queue_slot(SlotId { shard, index });
         }
         let changed_slots = self.queue_noted_slots();
-        for &(store_index, activation) in cash_activations {
-            self.activate_trade(QueuedTrade { shard, store_index }, activation, &mut overdue);
+        // The trades of one batch are stored in order of instrument, as the slots are.
+        let mut cash_activations = cash_activations.to_vec();
+        cash_activations.sort_unstable_by_key(|(store_index, _)| *store_index);
+        for block in cash_activations.chunks(PREFETCH_COUNT) {
+            block.iter().for_each(|it| waiting.prefetch_trade(it.0));
+            block.iter().for_each(|it| {
+                waiting.prefetch_sellers(waiting.store.get_record(it.0).book() as u16)
+            });
+            for &(store_index, activation) in block {
+                self.activate_trade(QueuedTrade { shard, store_index }, activation, &mut overdue);
+            }
+        }
+        for slot in &self.dirty_slots {
+            waiting.prefetch_sales(self.shards[0].get_key(slot.index).book);
         }
         let new_count = self.shards[0].frozen.items.len() as u64;
         let visit_limit =

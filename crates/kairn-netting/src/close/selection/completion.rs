@@ -3,9 +3,11 @@
 //! Only the slots whose slack rose are read. A trade that then lacks its other asset gets that
 //! position as its blocker. So when no slot is dirty, every blocker's slack is below its trade's debit.
 
+use std::ops::Range;
+
 use super::{
     shard_state::State,
-    slots::{ItemId, SlotId},
+    slots::{BlockedItem, ItemId, SlotId, SlotLists},
     solver::{Solver, convert_to_limit, get_blocker, get_credit_slots},
 };
 use crate::close::{Blocker, backlog::get_size_class, frozen::Item};
@@ -16,6 +18,17 @@ const VISIT_LIMIT_PER_ITEM: u64 = 16;
 const BASE_VISIT_LIMIT: u64 = 1 << 16;
 /// Comparing this many debits of a list with the slack counts as one visit.
 const DEBITS_PER_VISIT: usize = 16;
+/// A long list of blocked items is sorted once it has been read this many times.
+const MAX_UNSORTED_PASSES: u8 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OrderResult {
+    /// No blocked delivery would fit even without all the newer ones.
+    Ordered,
+    /// One would, but other slots prevent it for now.
+    Contested,
+    Swapped,
+}
 
 impl Solver<'_, '_> {
     /// No slot may be short.
@@ -37,12 +50,17 @@ impl Solver<'_, '_> {
                 self.get_slot_mut(slot).is_dirty = false;
                 self.complete_slot(slot);
             }
-            // A slot stays contested while it has an older delivery that only other slots hold back.
             for slot in std::mem::take(&mut self.contested_slots) {
+                let mut result = OrderResult::Contested;
+                while has_budget(self) {
+                    result = self.order_deliveries(slot, &mut has_budget);
+                    if result != OrderResult::Swapped {
+                        break;
+                    }
+                    has_swapped = true;
+                }
                 self.get_slot_mut(slot).is_contested = false;
-                if !has_budget(self)
-                    || self.order_deliveries(slot, &mut has_budget, &mut has_swapped)
-                {
+                if result != OrderResult::Ordered {
                     self.mark_contested(slot);
                 }
             }
@@ -52,27 +70,24 @@ impl Solver<'_, '_> {
     }
 
     fn complete_slot(&mut self, slot: SlotId) {
-        let (limit, blocked) =
-            (convert_to_limit(self.get_slack(slot)), State::Blocked(get_blocker(slot)));
-        let mut fitting = Vec::new();
-        self.visits += 1 + (self.get_lists(slot).blocked.len() / DEBITS_PER_VISIT) as u64;
-        if self.get_lists(slot).blocked.iter().any(|(_, debit)| *debit <= limit) {
-            let mut list = std::mem::take(&mut self.get_lists_mut(slot).blocked);
-            list.retain(|&mut (id, debit)| {
-                if debit <= limit && self.get_state(id) == blocked {
-                    fitting.push((self.context.get_priority(self.get_item(id)), id));
+        let limit = convert_to_limit(self.get_slack(slot));
+        let length = self.get_lists(slot).blocked.len();
+        self.visits += 1 + (length / DEBITS_PER_VISIT) as u64;
+        if length > 0 {
+            let SlotLists { blocked, sorted, pass_count, .. } = self.get_lists_mut(slot);
+            *pass_count = pass_count.saturating_add(1);
+            let is_read_often = *pass_count > MAX_UNSORTED_PASSES && length > DEBITS_PER_VISIT;
+            blocked.retain(|it| {
+                let is_moved = is_read_often || it.debit.0 <= limit;
+                if is_moved {
+                    sorted.insert(*it);
                 }
-                debit > limit
+                !is_moved
             });
-            self.get_lists_mut(slot).blocked = list;
-            fitting.sort_unstable();
-            fitting.dedup();
-            self.visits += fitting.len() as u64;
         }
         // The trades of the queue are older than the new items, and mostly newer than the loaded ones.
-        let aged_count =
-            fitting.partition_point(|it| self.get_item(it.1).age < self.context.batch_age);
-        fitting[..aged_count].iter().for_each(|it| self.try_item(slot, it.1));
+        let batch_age = self.context.batch_age;
+        self.try_sorted_items(slot, 0..batch_age);
         if let Some(mut cursor) = self.start_scan(slot, convert_to_limit(self.get_slack(slot))) {
             while let Some(trade) =
                 self.find_queued(slot, &mut cursor, convert_to_limit(self.get_slack(slot)))
@@ -84,7 +99,33 @@ impl Solver<'_, '_> {
                 }
             }
         }
-        fitting[aged_count..].iter().for_each(|it| self.try_item(slot, it.1));
+        self.try_sorted_items(slot, batch_age..u32::MAX);
+    }
+
+    /// Selects, or gives another blocker to, each sorted item of one of `ages` that the slack covers.
+    fn try_sorted_items(&mut self, slot: SlotId, mut ages: Range<u32>) {
+        loop {
+            let limit = convert_to_limit(self.get_slack(slot));
+            let first = BlockedItem::new(ItemId::default(), ages.start, limit);
+            let Some(&next) =
+                self.get_lists(slot).sorted.range(first..).next().filter(|it| it.age < ages.end)
+            else {
+                return;
+            };
+            self.visits += 1;
+            ages.start = next.age;
+            if next.debit.0 > limit {
+                continue;
+            }
+            self.get_lists_mut(slot).sorted.remove(&next);
+            if self.get_state(next.id) == State::Blocked(get_blocker(slot)) {
+                let item = *self.get_item(next.id);
+                match self.find_blocker(slot, next.id, &item) {
+                    Some(blocker) => self.set_blocker(next.id, &item, blocker),
+                    None => self.select(next.id, State::Selected),
+                }
+            }
+        }
     }
 
     /// Returns a position that cannot pay for `item`: `slot`, if both cannot.
@@ -92,14 +133,6 @@ impl Solver<'_, '_> {
     fn find_blocker(&self, slot: SlotId, id: ItemId, item: &Item) -> Option<Blocker> {
         let other = if slot.is_cash() { Blocker::Securities } else { Blocker::Cash };
         [get_blocker(slot), other].into_iter().find(|it| !self.is_debit_covered(id, item, *it))
-    }
-
-    fn try_item(&mut self, slot: SlotId, id: ItemId) {
-        let item = *self.get_item(id);
-        match self.find_blocker(slot, id, &item) {
-            Some(blocker) => self.set_blocker(id, &item, blocker),
-            None => self.select(id, State::Selected),
-        }
     }
 
     /// Returns whether both parties of a selected item can do without what it credits.
@@ -110,29 +143,27 @@ impl Solver<'_, '_> {
         seller_cash >= item.amount.into() && buyer_securities >= item.quantity.into()
     }
 
-    /// Selects blocked deliveries of `slot` in place of newer ones, oldest first. Returns false if no
-    /// blocked delivery would fit even without all the newer ones.
+    /// Selects the oldest blocked delivery of `slot` that can take the place of newer ones.
     fn order_deliveries(
         &mut self,
         slot: SlotId,
         has_budget: &mut impl FnMut(&Self) -> bool,
-        has_swapped: &mut bool,
-    ) -> bool {
+    ) -> OrderResult {
         let blocked = State::Blocked(Blocker::Securities);
-        let mut older: Vec<_> = self.get_lists(slot).blocked.iter().map(|it| it.0).collect();
-        older.retain(|id| {
-            self.get_state(*id) == blocked && self.get_item(*id).age < self.context.batch_age
-        });
-        self.visits += 1 + (self.get_lists(slot).blocked.len() / DEBITS_PER_VISIT) as u64;
+        let SlotLists { blocked: unsorted, sorted, .. } = self.get_lists(slot);
+        let older = unsorted.iter().chain(sorted).filter(|it| it.age < self.context.batch_age);
+        let mut older: Vec<_> =
+            older.map(|it| it.id).filter(|id| self.get_state(*id) == blocked).collect();
+        self.visits += 1 + ((unsorted.len() + sorted.len()) / DEBITS_PER_VISIT) as u64;
         if older.is_empty() && self.get_slot(slot).min_class > get_size_class(u64::MAX) {
-            return false;
+            return OrderResult::Ordered;
         }
         let selected =
             self.iter_debit_items(slot).filter(|id| self.get_state(*id) == State::Selected);
         let mut selected: Vec<_> = selected.map(|id| (id, *self.get_item(id))).collect();
         self.visits += self.count_debits(slot) as u64;
         if selected.is_empty() {
-            return false;
+            return OrderResult::Ordered;
         }
         selected.sort_unstable_by_key(|(_, item)| std::cmp::Reverse(item.order()));
         // By count of the newest selected deliveries: the slack without them.
@@ -147,7 +178,7 @@ impl Solver<'_, '_> {
         let mut cursor = self.start_scan(slot, limit);
         older.sort_by_cached_key(|id| std::cmp::Reverse(self.get_item(*id).order()));
         older.dedup();
-        let mut is_contested = false;
+        let mut result = OrderResult::Ordered;
         while has_budget(self) {
             if queued.is_none() {
                 queued = cursor.as_mut().and_then(|cursor| self.find_queued(slot, cursor, limit));
@@ -161,7 +192,7 @@ impl Solver<'_, '_> {
                 Some(id) => id,
                 None => {
                     let (Some(trade), Some(record)) = (queued.take(), record) else {
-                        return is_contested;
+                        return result;
                     };
                     limit = convert_to_limit(slacks[count_newer(record.age())]);
                     let id = (record.quantity <= limit).then(|| self.load_blocked(trade));
@@ -173,16 +204,15 @@ impl Solver<'_, '_> {
             let newer_count = count_newer(item.age);
             self.visits += 1;
             if newer_count > 0 && slacks[newer_count] >= item.quantity.into() {
-                is_contested = true;
+                result = OrderResult::Contested;
                 if self.is_debit_covered(id, &item, Blocker::Cash)
                     && self.swap_delivery(slot, id, &selected[..newer_count])
                 {
-                    *has_swapped = true;
-                    return true;
+                    return OrderResult::Swapped;
                 }
             }
         }
-        true
+        OrderResult::Contested
     }
 
     /// Selects `id` in place of one or more of `newer`, newest first, or changes nothing.

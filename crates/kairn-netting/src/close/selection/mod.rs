@@ -6,16 +6,19 @@
 //!
 //! 1. [`activation`] selects the waiting trades that the changes might pay for.
 //! 2. [`overdue`] locks those that must not be displaced.
-//! 3. [`removal`] drops debits until no slot is short.
+//! 3. [`removal`] drops debits until no slot is short. [`bulk_removal`] does most of that for cash.
 //! 4. [`set_search`] selects blocked trades that pay for each other.
 //! 5. [`completion`] selects every trade that still fits.
+//! 6. On all shards only, [`gridlock`] may replace the selection, which is then completed again.
 //!
 //! Choosing the most valuable covered set is NP-hard, so this is a heuristic. Its budgets count visits
 //! of trades, which are the same on every replica.
 
 mod activation;
+mod bulk_removal;
 mod completion;
 mod context;
+mod gridlock;
 mod overdue;
 mod removal;
 mod set_search;
@@ -23,11 +26,15 @@ mod shard_state;
 mod slots;
 mod solver;
 
+use std::collections::VecDeque;
+
 use activation::Activation;
 pub(super) use context::Context;
+use kairn_protocol::{MemberId, prefetch_line};
+use overdue::Reservation;
 pub(super) use shard_state::ShardState;
 use shard_state::State;
-use slots::{ItemId, Slot, SlotId};
+use slots::{BlockedItem, ItemId, Slot, SlotId};
 use solver::{Solver, UNLIMITED_SLACK, get_cash_slot};
 
 use super::{
@@ -40,18 +47,20 @@ use crate::Parallelism;
 /// The search for sets may make this many visits per blocked item, plus one of the bases.
 const SEARCH_VISITS_PER_ITEM: u64 = 2;
 const BASE_SHARD_SEARCH_VISITS: u64 = 64;
-const BASE_SEARCH_VISITS: u64 = 1 << 14;
+const BASE_SEARCH_VISITS: u64 = 1 << 13;
+/// The search on all shards knows this many of the items that each shard blocked, as seeds and as
+/// receipts of cash. If there are no more than that on average, it knows all.
+const SHARED_ITEMS_PER_SHARD: usize = 32;
 
-/// What resolving a shard alone leaves for the step on all shards.
-#[derive(Default)]
+/// Half of a usual second-level cache.
+const MAX_PREFETCH_BYTES: usize = 1 << 19;
+
+/// What resolving a shard alone leaves for the steps on all shards.
 struct ShardResult {
-    /// By member: the change of its net cash from that of the new trades. It may be empty.
-    cash_changes: Vec<i128>,
-    overdue: Vec<ItemId>,
+    /// The items that wait for cash, with their buyers.
+    cash_blocked: Vec<(MemberId, BlockedItem)>,
     blocked_items: Vec<ItemId>,
-    /// The blocked items from which the search for sets did not finish.
-    seeds: Vec<ItemId>,
-    dirty_slots: Vec<SlotId>,
+    dirty_slots: VecDeque<SlotId>,
     contested_slots: Vec<SlotId>,
     visits: u64,
 }
@@ -64,22 +73,37 @@ pub(super) fn select_trades(
     on_step: &mut dyn FnMut(Step),
 ) -> (Work, SweepCursor) {
     let (activations, activation_visits) = context.list_cash_activations(parallelism);
-    let inputs = shards.iter_mut().zip(&activations);
-    let results =
-        parallelism.map(inputs, |(shard, activations)| resolve_shard(context, shard, activations));
+    let solvers =
+        parallelism.map(shards.chunks_mut(1).zip(&activations), |(shard, activations)| {
+            let mut solver = Solver::new(context, shard, None);
+            let reservations = solver.resolve_securities(activations);
+            (solver, reservations)
+        });
+    let (mut solvers, reservations): (Vec<_>, Vec<_>) = solvers.into_iter().unzip();
+    let reserved = overdue::reserve_cash(context, &reservations);
+    let inputs = solvers.iter_mut().zip(&reserved).filter(|(_, ids)| !ids.is_empty());
+    parallelism.map(inputs, |(solver, ids)| solver.lock_items(ids));
     on_step(Step::Securities);
 
-    let mut solver = join_shards(context, shards, &results);
-    solver.reserve_cash(&results.iter().flat_map(|it| &it.overdue).copied().collect::<Vec<_>>());
-    solver.remove_shortfalls();
+    let old_slacks = sum_cash_slacks(context, &solvers);
+    bulk_removal::drop_harmless_purchases(&mut solvers, &old_slacks, parallelism);
+    let slacks = sum_cash_slacks(context, &solvers);
+    let results = parallelism.map(solvers, Solver::into_result);
+    let mut solver = join_shards(context, shards, slacks, &results);
+    let is_covered = solver.remove_shortfalls();
     let sweep_cursor = solver.load_sweep();
-    solver.complete_selection();
-    let mut seeds = std::mem::take(&mut solver.blocked_items);
-    let visit_count = BASE_SEARCH_VISITS + SEARCH_VISITS_PER_ITEM * seeds.len() as u64;
-    seeds.extend(results.iter().flat_map(|result| &result.seeds));
-    solver.select_sets(&seeds, visit_count);
-    solver.complete_selection();
+    if is_covered {
+        solver.complete_selection();
+        solver.search_blocked_items(BASE_SEARCH_VISITS);
+    }
     on_step(Step::Cash);
+
+    let mut work = Work::default();
+    if !is_covered || solver.is_shortage_widespread() && solver.has_lost_much(&old_slacks) {
+        (work.gridlock_trade_count, work.gridlock_operations) =
+            solver.solve_flow(is_covered, parallelism);
+        solver.complete_selection();
+    }
     on_step(Step::Gridlock);
 
     if solver.is_unfinished {
@@ -93,79 +117,111 @@ pub(super) fn select_trades(
             + solver.visits,
         loaded_count: solver.shards.iter().map(|shard| shard.loaded.len() as u64).sum(),
         is_unfinished: solver.is_unfinished,
-        ..Work::default()
+        ..work
     };
     (work, sweep_cursor)
 }
 
-fn resolve_shard(
-    context: &Context,
-    shard: &mut ShardState,
-    activations: &[(u32, Activation)],
-) -> ShardResult {
-    if shard.states.is_empty() && shard.waiting.store.count_trades() == 0 {
-        return ShardResult::default();
+impl Solver<'_, '_> {
+    /// On a single shard: leaves no slot short. Returns the overdue trades that it would reserve.
+    fn resolve_securities(&mut self, activations: &[(u32, Activation)]) -> Vec<Reservation> {
+        self.apply_roles();
+        let overdue = self.activate_trades(activations);
+        let reservations = self.reserve_securities(overdue);
+        let shard = &self.shards[0];
+        let short_slots = (0..).zip(&shard.table.slots).filter(|(_, slot)| slot.slack < 0);
+        self.short_slots[Blocker::Securities as usize]
+            .extend(short_slots.map(|(index, _)| SlotId { shard: shard.index as u32, index }));
+        // One sequential read is cheaper than a cache miss for each short slot.
+        if self.short_slots[Blocker::Securities as usize].len() > shard.frozen.items.len() / 128 {
+            let items = &shard.frozen.items;
+            (0..size_of_val(&items[..]).min(MAX_PREFETCH_BYTES))
+                .step_by(64)
+                .for_each(|it| prefetch_line(items, it));
+        }
+        self.remove_shortfalls();
+        self.complete_selection();
+        self.search_blocked_items(BASE_SHARD_SEARCH_VISITS);
+        reservations
     }
-    let shard_index = shard.index as u32;
-    let mut solver = Solver::new(context, std::slice::from_mut(shard), None);
-    solver.apply_roles();
-    let overdue = solver.activate_trades(activations);
-    let overdue = solver.reserve_securities(overdue);
-    let short_slots = (0..).zip(&solver.shards[0].table.slots).filter(|(_, slot)| slot.slack < 0);
-    solver.short_slots[Blocker::Securities as usize]
-        .extend(short_slots.map(|(index, _)| SlotId { shard: shard_index, index }));
-    solver.remove_shortfalls();
-    solver.complete_selection();
-    let seeds = solver.blocked_items.clone();
-    let visit_count = BASE_SHARD_SEARCH_VISITS + SEARCH_VISITS_PER_ITEM * seeds.len() as u64;
-    let seeds = solver.select_sets(&seeds, visit_count);
-    solver.complete_selection();
-    let mut blocked_items = std::mem::take(&mut solver.blocked_items);
-    blocked_items.retain(|id| matches!(solver.get_state(*id), State::Blocked(_)));
-    ShardResult {
-        cash_changes: solver.cash.slots.iter().map(|slot| slot.slack - UNLIMITED_SLACK).collect(),
-        overdue,
-        blocked_items,
-        seeds,
-        dirty_slots: solver.dirty_slots.into(),
-        contested_slots: solver.contested_slots,
-        visits: solver.visits,
+
+    fn search_blocked_items(&mut self, base_visit_count: u64) {
+        self.select_sets(
+            base_visit_count + SEARCH_VISITS_PER_ITEM * self.blocked_items.len() as u64,
+        );
+        if !self.dirty_slots.is_empty() {
+            self.complete_selection();
+        }
     }
+
+    fn into_result(mut self) -> ShardResult {
+        self.shards[0].group_loaded_purchases();
+        let mut blocked_items = std::mem::take(&mut self.blocked_items);
+        blocked_items.retain(|id| matches!(self.get_state(*id), State::Blocked(_)));
+        let cash_blocked =
+            blocked_items.iter().filter(|id| self.get_state(**id) == State::Blocked(Blocker::Cash));
+        let cash_blocked = cash_blocked.map(|&id| {
+            let item = self.get_item(id);
+            (item.buyer, BlockedItem::new(id, item.age, item.amount))
+        });
+        let cash_blocked = cash_blocked.collect();
+        let Self { dirty_slots, contested_slots, visits, .. } = self;
+        ShardResult { cash_blocked, blocked_items, dirty_slots, contested_slots, visits }
+    }
+}
+
+/// Returns the real slack of each member's cash, from the solvers of single shards.
+fn sum_cash_slacks(context: &Context, solvers: &[Solver]) -> Vec<i128> {
+    let slacks =
+        iter_members(context.roles.len()).zip(&context.cash_covers).map(|(member, cover)| {
+            let totals = context.batch.edges.get_totals(member);
+            i128::from(*cover) + totals.sales - totals.purchases
+        });
+    let mut slacks: Vec<_> = slacks.collect();
+    for solver in solvers {
+        for (slack, slot) in slacks.iter_mut().zip(&solver.cash.slots) {
+            *slack += slot.slack - UNLIMITED_SLACK;
+        }
+    }
+    slacks
 }
 
 /// Returns the solver of all shards, with the lists of cash that the shards did not keep.
 fn join_shards<'s, 'a>(
     context: &'s Context<'s>,
     shards: &'s mut [ShardState<'a>],
+    slacks: Vec<i128>,
     results: &[ShardResult],
 ) -> Solver<'s, 'a> {
-    let members = iter_members(context.roles.len());
-    let cash = members.clone().zip(&context.cash_covers).map(|(member, cover)| {
-        let totals = context.batch.edges.get_totals(member);
-        let change: i128 =
-            results.iter().filter_map(|it| it.cash_changes.get(member.to_index())).sum();
-        let waiting = context.backlog.members.get(member.to_index());
-        let min_class =
-            if waiting.is_some_and(|it| it.cash_queue.count_entries() > 0) { 0 } else { UNBLOCKED };
-        Slot::new(*cover, totals.sales - totals.purchases + change, min_class)
-    });
+    let cash =
+        slacks.iter().zip(&context.cash_covers).enumerate().map(|(member, (slack, cover))| {
+            let has_queue = context
+                .backlog
+                .members
+                .get(member)
+                .is_some_and(|it| it.cash_queue.count_entries() > 0);
+            Slot::new(*cover, slack - i128::from(*cover), if has_queue { 0 } else { UNBLOCKED })
+        });
     let mut solver = Solver::new(context, shards, Some(cash.collect()));
-    for (shard, result) in (0..).zip(results) {
-        let state = &solver.shards[shard as usize];
-        for (index, item) in (state.frozen.items.len() as u32..).zip(&state.loaded) {
-            solver.cash.get_lists_mut(item.buyer.0.into()).debits.push(ItemId { shard, index });
+    let blocked_count: usize = results.iter().map(|result| result.blocked_items.len()).sum();
+    let is_all_shared = blocked_count <= SHARED_ITEMS_PER_SHARD * results.len();
+    for result in results {
+        for &id in result.blocked_items.iter().take(if is_all_shared {
+            usize::MAX
+        } else {
+            SHARED_ITEMS_PER_SHARD
+        }) {
+            let seller = get_cash_slot(solver.get_item(id).seller);
+            solver.get_lists_mut(seller).receipts.push(id);
+            solver.blocked_items.push(id);
         }
-        for &id in &result.blocked_items {
-            let item = state.get_item(id.index);
-            solver.cash.get_lists_mut(item.seller.0.into()).receipts.push(id);
-            if state.states[id.index as usize] == State::Blocked(Blocker::Cash) {
-                solver.cash.get_lists_mut(item.buyer.0.into()).blocked.push((id, item.amount));
-            }
+        for &(buyer, item) in &result.cash_blocked {
+            solver.get_lists_mut(get_cash_slot(buyer)).blocked.push(item);
         }
         solver.dirty_slots.extend(&result.dirty_slots);
         solver.contested_slots.extend(&result.contested_slots);
     }
-    for slot in members.map(get_cash_slot) {
+    for slot in iter_members(slacks.len()).map(get_cash_slot) {
         solver.mark_dirty(slot);
         if solver.get_slack(slot) < 0 {
             solver.short_slots[Blocker::Cash as usize].push_back(slot);

@@ -3,13 +3,15 @@
 //! The reserved trades and those between survivors are covered without any other trade. They are
 //! therefore locked, and removal can always end a shortfall without them.
 
-use super::{shard_state::State, slots::ItemId, solver::Solver};
-use crate::{close::frozen::Item, grouping::Grouped};
+use kairn_protocol::{MemberId, TradeNumber};
+
+use super::{Context, shard_state::State, slots::ItemId, solver::Solver};
+use crate::close::frozen::Item;
 
 impl Solver<'_, '_> {
     /// On a single shard: takes the overdue payable trades that were loaded, adds the new ones, and
     /// returns those that the seller's cover suffices for, oldest first in each position.
-    pub fn reserve_securities(&mut self, mut candidates: Vec<ItemId>) -> Vec<ItemId> {
+    pub fn reserve_securities(&mut self, mut candidates: Vec<ItemId>) -> Vec<Reservation> {
         let (context, shard) = (self.context, &self.shards[0]);
         let get_cover = |item: &Item| shard.table.slots[item.seller_slot as usize].cover;
         let new = shard.frozen.aged_items.iter().filter(|&&index| {
@@ -45,32 +47,60 @@ impl Solver<'_, '_> {
             }
             take_debit(&mut remaining, item.quantity)
         });
-        self.visits += candidates.len() as u64;
-        candidates
+        let reservations = candidates.iter().map(|&id| {
+            let Item { number, amount, age, buyer, .. } = *shard.get_item(id.index);
+            Reservation { id, number, amount, age, buyer }
+        });
+        let reservations: Vec<_> = reservations.collect();
+        self.visits += reservations.len() as u64;
+        reservations
     }
 
-    /// On all shards: locks those of `candidates` that the buyer's cover suffices for, oldest first.
-    pub fn reserve_cash(&mut self, candidates: &[ItemId]) {
-        let context = self.context;
-        let buyers = candidates.iter().map(|id| (self.get_item(*id).buyer.to_index(), *id));
-        let by_buyer = Grouped::new(context.roles.len(), buyers);
-        for (buyer, cover) in context.cash_covers.iter().enumerate() {
-            let mut remaining = i128::from(*cover) + context.locked_cash_nets[buyer].min(0);
-            let mut purchases = by_buyer.get(buyer).to_vec();
-            if purchases.iter().map(|id| i128::from(self.get_item(*id).amount)).sum::<i128>()
-                > remaining
-            {
-                purchases.sort_by_cached_key(|id| self.get_item(*id).order());
-                purchases.retain(|id| take_debit(&mut remaining, self.get_item(*id).amount));
-            }
-            for id in purchases {
-                match self.get_state(id) {
-                    State::Selected => self.set_state(id, State::Locked),
-                    _ => self.select(id, State::Locked),
-                }
+    /// On a single shard: locks the reserved items, and drops what they displace.
+    pub fn lock_items(&mut self, ids: &[ItemId]) {
+        for &id in ids {
+            match self.get_state(id) {
+                State::Selected => self.set_state(id, State::Locked),
+                _ => self.select(id, State::Locked),
             }
         }
+        if self.short_slots.iter().any(|slots| !slots.is_empty()) {
+            self.remove_shortfalls();
+        }
     }
+}
+
+/// An overdue payable trade for which its seller's cover suffices.
+#[derive(Clone, Copy)]
+pub(super) struct Reservation {
+    id: ItemId,
+    number: TradeNumber,
+    amount: u64,
+    age: u32,
+    buyer: MemberId,
+}
+
+/// Returns, by shard, those of `reservations` that the buyer's cover suffices for, oldest first.
+pub(super) fn reserve_cash(
+    context: &Context,
+    reservations: &[Vec<Reservation>],
+) -> Vec<Vec<ItemId>> {
+    let covers = context.cash_covers.iter().zip(&context.locked_cash_nets);
+    let mut remaining: Vec<_> =
+        covers.map(|(cover, net)| i128::from(*cover) + 0.min(*net)).collect();
+    let mut sums = vec![0; remaining.len()];
+    reservations.iter().flatten().for_each(|it| sums[it.buyer.to_index()] += i128::from(it.amount));
+    let (mut by_shard, mut contested) = (vec![Vec::new(); reservations.len()], Vec::new());
+    for it in reservations.iter().flatten() {
+        match sums[it.buyer.to_index()] <= remaining[it.buyer.to_index()] {
+            true => by_shard[it.id.shard as usize].push(it.id),
+            false => contested.push(*it),
+        }
+    }
+    contested.sort_unstable_by_key(|it| (it.age, it.number));
+    contested.retain(|it| take_debit(&mut remaining[it.buyer.to_index()], it.amount));
+    contested.iter().for_each(|it| by_shard[it.id.shard as usize].push(it.id));
+    by_shard
 }
 
 /// Subtracts `debit` if `remaining` suffices, and returns whether it did.

@@ -12,14 +12,21 @@ use hashbrown::HashMap;
 use super::{
     shard_state::State,
     slots::{ItemId, SlotId},
-    solver::{Solver, get_blocker, get_credit_slots, get_debit},
+    solver::{Solver, convert_to_limit, get_blocker, get_cash_slot, get_credit_slots, get_debit},
 };
-use crate::close::{Blocker, frozen::Item};
+use crate::{
+    close::{Blocker, frozen::Item},
+    prefetch::PREFETCH_COUNT,
+};
 
 /// Ranking may read this many items per item, plus `BASE_VISIT_LIMIT` per shard. After that, slots drop
 /// their newest debits, which reads each item a bounded number of times more.
 const VISIT_LIMIT_PER_ITEM: u64 = 6;
 const BASE_VISIT_LIMIT: u64 = 1 << 13;
+/// After this many visits, plus one per item, a removal of cash may be a gridlock.
+const BASE_CASCADE_VISITS: u64 = 1 << 17;
+/// A drop takes about as long as this many visits.
+const DROP_VISITS: u64 = 4;
 /// A slot stops reading its debits once it has this many new ones whose removal makes nobody short,
 /// and they cover its deficit `SAMPLE_DEFICIT_MULTIPLE` times.
 const MIN_SAMPLE_COUNT: usize = 64;
@@ -43,7 +50,9 @@ struct Buffers {
 
 impl Solver<'_, '_> {
     /// Ends the shortfall of each slot of `short_slots`, and of each that this makes short.
-    pub fn remove_shortfalls(&mut self) {
+    /// On all shards, it gives up and returns false if that takes long and the shortage is widespread.
+    pub fn remove_shortfalls(&mut self) -> bool {
+        let mut cascade_limit = self.visits + BASE_CASCADE_VISITS + self.count_items();
         let base_limit = BASE_VISIT_LIMIT * self.shards.len() as u64;
         let visit_limit = self.visits + base_limit + VISIT_LIMIT_PER_ITEM * self.count_items();
         let (mut buffers, mut unranked) = (Buffers::default(), HashMap::new());
@@ -53,7 +62,13 @@ impl Solver<'_, '_> {
                 continue;
             }
             if slot.is_cash() {
-                self.list_frozen_purchases(slot);
+                self.list_purchases(slot);
+                if self.visits >= cascade_limit {
+                    if self.is_shortage_widespread() {
+                        return false;
+                    }
+                    cascade_limit = self.visits + BASE_CASCADE_VISITS;
+                }
             }
             if self.visits < visit_limit {
                 self.drop_ranked_debits(slot, visit_limit, &mut buffers);
@@ -72,6 +87,7 @@ impl Solver<'_, '_> {
                 }
             }
         }
+        true
     }
 
     fn drop_ranked_debits(&mut self, slot: SlotId, visit_limit: u64, buffers: &mut Buffers) {
@@ -109,6 +125,7 @@ impl Solver<'_, '_> {
             } else {
                 self.drop_item(candidates[index], blocked);
                 dropped.push(candidates[index]);
+                self.visits += DROP_VISITS;
             }
         }
         *ranks = heap.into_vec();
@@ -134,6 +151,14 @@ impl Solver<'_, '_> {
         let (mut harmless_count, mut harmless_relief, mut debit_sum, mut max_debit) = (0, 0, 0, 0);
         for offset in (start..debit_count).chain(0..start) {
             self.visits += 1;
+            if slot.is_cash() && (offset == start || offset.is_multiple_of(PREFETCH_COUNT)) {
+                let offsets =
+                    offset..debit_count.min((offset + 1).next_multiple_of(PREFETCH_COUNT));
+                let ids = offsets.map(|offset| self.get_debit_item(slot, offset));
+                let ids = ids.filter(|id| self.get_state(*id) == State::Selected);
+                ids.clone().for_each(|id| self.prefetch_item(id));
+                ids.for_each(|id| self.prefetch_slots(id));
+            }
             let id = self.get_debit_item(slot, offset);
             if self.get_state(id) != State::Selected {
                 continue;
@@ -164,36 +189,49 @@ impl Solver<'_, '_> {
     #[inline]
     fn rank_debit(&self, slot: SlotId, candidates: &[ItemId], index: usize) -> Rank {
         let (id, item) = (candidates[index], self.get_item(candidates[index]));
-        let relief = (-self.get_slack(slot)).min(get_debit(slot, item).into()).unsigned_abs();
-        let (wait, weight) = match slot.is_cash() {
-            true => (0, self.context.get_weight(item)),
-            false => (self.context.get_wait(item.age), 1),
+        let relief = convert_to_limit(-self.get_slack(slot)).min(get_debit(slot, item));
+        let cash_damage = self.get_uncovered(get_cash_slot(item.seller), item.amount);
+        let cost = self.estimate_own_cost(id, item) + u128::from(cash_damage);
+        let (wait, score) = if slot.is_cash() {
+            (0, compute_score(cost, self.context.get_weight(item), relief))
+        } else {
+            // A buyer that is short of cash would have had to drop some other purchase.
+            let buyer_relief =
+                convert_to_limit(-self.get_slack(get_cash_slot(item.buyer))).min(item.amount);
+            (
+                self.context.get_wait(item.age),
+                compute_score(cost - u128::from(buyer_relief / 2), 1, relief),
+            )
         };
-        let score =
-            ((self.estimate_cost(slot, id, item) * u128::from(weight)) << SCORE_SHIFT) / relief;
-        (u128::from(wait) << 96) | (score.min(u64::MAX.into()) << 32) | u128::from(!(index as u32))
+        (u128::from(wait) << 96) | (u128::from(score) << 32) | u128::from(!(index as u32))
     }
 
-    /// Estimates the value that is lost if the short slot `slot` drops `item`.
+    /// Returns the part of `size` that the slack of `slot` does not absorb.
     #[inline]
-    fn estimate_cost(&self, slot: SlotId, id: ItemId, item: &Item) -> u128 {
-        // The part of `size` that the slack of `slot` does not absorb.
-        let get_uncovered = |slot: SlotId, size: u64| {
-            (i128::from(size) - self.get_slack(slot).clamp(0, size.into())).unsigned_abs()
-        };
-        let [seller_cash, buyer_securities] = get_credit_slots(id, item);
+    fn get_uncovered(&self, slot: SlotId, size: u64) -> u64 {
+        size.saturating_sub(convert_to_limit(self.get_slack(slot)))
+    }
+
+    /// Estimates the value that dropping `item` loses, apart from the damage to the seller's cash.
+    #[inline]
+    pub fn estimate_own_cost(&self, id: ItemId, item: &Item) -> u128 {
         let value = u128::from(self.context.get_value(item));
-        let securities_damage = match get_uncovered(buyer_securities, item.quantity) {
-            0 => 0,
-            quantity => value * quantity / u128::from(item.quantity),
-        };
-        // A buyer that is short of cash would have had to drop some other purchase.
-        let buyer_deficit =
-            if slot.is_cash() { 0 } else { -self.cash.slots[item.buyer.to_index()].slack };
-        let buyer_relief = buyer_deficit.clamp(0, item.amount.into()).unsigned_abs();
-        value - buyer_relief / 2
-            + get_uncovered(seller_cash, item.amount)
-            + SECURITIES_DAMAGE_WEIGHT * securities_damage
-            + u128::from(self.context.mean_amount / COUNT_COST_DIVISOR + 1)
+        let securities_damage =
+            match self.get_uncovered(get_credit_slots(id, item)[1], item.quantity) {
+                0 => 0,
+                quantity => value * u128::from(quantity) / u128::from(item.quantity),
+            };
+        let count_cost = u128::from(self.context.mean_amount / COUNT_COST_DIVISOR + 1);
+        value + SECURITIES_DAMAGE_WEIGHT * securities_damage + count_cost
+    }
+}
+
+/// Returns the weighted cost per unit of `relief`, which is the part of a deficit that a drop removes.
+#[inline]
+pub(super) fn compute_score(cost: u128, weight: u32, relief: u64) -> u64 {
+    let numerator = (cost * u128::from(weight)) << SCORE_SHIFT;
+    match u64::try_from(numerator) {
+        Ok(numerator) => numerator / relief,
+        Err(_) => (numerator / u128::from(relief)).try_into().unwrap_or(u64::MAX),
     }
 }

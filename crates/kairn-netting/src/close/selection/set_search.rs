@@ -57,10 +57,9 @@ struct Search {
 }
 
 impl Solver<'_, '_> {
-    /// Searches from each of `seeds` that is blocked, oldest and most valuable first, for about
-    /// `visit_count` visits. Returns the seeds whose search was stopped or not started.
-    pub fn select_sets(&mut self, seeds: &[ItemId], visit_count: u64) -> Vec<ItemId> {
-        let seeds = seeds.iter().filter(|id| matches!(self.get_state(**id), State::Blocked(_)));
+    /// Searches from each blocked item, oldest and most valuable first, for about `visit_count` visits.
+    pub fn select_sets(&mut self, visit_count: u64) {
+        let seeds = self.blocked_items.iter().filter(|id| self.may_be_funded(**id));
         let mut seeds: Vec<_> =
             seeds.map(|id| (self.context.get_priority(self.get_item(*id)), *id)).collect();
         seeds.sort_unstable();
@@ -69,11 +68,23 @@ impl Solver<'_, '_> {
         for search_limit in SEARCH_LIMITS {
             seeds.retain(|&(_, id)| {
                 let limit = visit_limit.min(self.visits + search_limit);
-                self.visits >= visit_limit
-                    || self.select_set(&mut search, id, limit) == SearchResult::LimitReached
+                self.visits < visit_limit
+                    && self.select_set(&mut search, id, limit) == SearchResult::LimitReached
             });
         }
-        seeds.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Returns whether `id` is blocked, and some blocked trade would credit its blocker.
+    fn may_be_funded(&self, id: ItemId) -> bool {
+        let State::Blocked(blocker) = self.get_state(id) else { return false };
+        let slot = get_debit_slot(id, self.get_item(id), blocker);
+        if slot.is_cash() || !self.get_lists(slot).receipts.is_empty() {
+            return !self.get_lists(slot).receipts.is_empty();
+        }
+        let (shard, key) =
+            (self.get_shard(slot.shard), self.get_shard(slot.shard).get_key(slot.index));
+        let book = shard.waiting.get_book(key.book);
+        book.is_some_and(|book| book.purchases.iter_group(key.member.0, UNBLOCKED).next().is_some())
     }
 
     fn select_set(&mut self, search: &mut Search, seed: ItemId, visit_limit: u64) -> SearchResult {

@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 use itertools::Itertools;
-use kairn_protocol::{AssetId, MemberId};
+use kairn_protocol::{AssetId, MemberId, prefetch_line};
 
 use super::slots::{Slot, SlotTable};
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
         result::check_net,
     },
     cover::get_capped_cover,
+    grouping::Grouped,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +51,8 @@ pub(in crate::close) struct ShardState<'a> {
     old_blockers: Vec<Blocker>,
     /// The item of each loaded index of the store.
     pub loaded_items: HashMap<u32, u32>,
+    /// By buyer: the items that were loaded before the last [`Self::group_loaded_purchases`].
+    loaded_purchases: Option<Grouped<u32>>,
     /// By item.
     pub states: Vec<State>,
     pub table: SlotTable,
@@ -73,8 +76,10 @@ impl<'a> ShardState<'a> {
         cover: &'a dyn Cover,
     ) -> (Self, Vec<SlotAtRisk>) {
         let (frozen, waiting) = (&batch.shards[index], &backlog.shards[index]);
-        let mut slots: Vec<_> =
-            frozen.nets.iter().map(|net| Slot::new(0, *net, UNBLOCKED)).collect();
+        // Loaded trades add slots, which would otherwise copy them all.
+        let spare_count = waiting.store.count_trades().min(frozen.items.len() / 2);
+        let mut slots = Vec::with_capacity(frozen.nets.len() + spare_count);
+        slots.extend(frozen.nets.iter().map(|net| Slot::new(0, *net, UNBLOCKED)));
         let mut gross_sales = frozen.gross_sales.clone();
         for book in 0..frozen.count_books() {
             let mut sellers = waiting.get_book(book as u16).map_or(&[][..], |book| &book.sellers);
@@ -125,6 +130,7 @@ impl<'a> ShardState<'a> {
             loaded: Vec::new(),
             old_blockers: Vec::new(),
             loaded_items: HashMap::new(),
+            loaded_purchases: None,
             states: vec![State::Selected; frozen.items.len()],
             table: SlotTable::new(slots),
             added_keys: Vec::new(),
@@ -142,6 +148,13 @@ impl<'a> ShardState<'a> {
     pub fn get_item(&self, index: u32) -> &Item {
         let frozen = &self.frozen.items;
         frozen.get(index as usize).unwrap_or_else(|| &self.loaded[index as usize - frozen.len()])
+    }
+
+    #[inline]
+    pub fn prefetch_item(&self, index: u32) {
+        let item = std::slice::from_ref(self.get_item(index));
+        prefetch_line(item, 0);
+        prefetch_line(item, size_of::<Item>() - 1);
     }
 
     #[inline]
@@ -179,6 +192,14 @@ impl<'a> ShardState<'a> {
         slot
     }
 
+    /// Makes room for loading `count` trades.
+    pub fn reserve_loads(&mut self, count: usize) {
+        self.loaded.reserve(count);
+        self.loaded_items.reserve(count);
+        self.added_slots.reserve(count);
+        self.table.reserve_lists(2 * count);
+    }
+
     /// Adds the waiting trade at `store_index` as a blocked item, and returns its index.
     pub fn load_trade(&mut self, store_index: u32) -> u32 {
         let record = self.waiting.store.get_record(store_index);
@@ -192,6 +213,22 @@ impl<'a> ShardState<'a> {
         let previous = self.loaded_items.insert(store_index, index);
         assert_eq!(previous, None, "trade {} was loaded twice", record.number);
         index
+    }
+
+    pub fn group_loaded_purchases(&mut self) {
+        if self.loaded.len() > self.loaded_purchases.as_ref().map_or(0, Grouped::count_values) {
+            let buyers = self.loaded.iter().map(|item| item.buyer.to_index());
+            let key_count = buyers.clone().max().map_or(0, |buyer| buyer + 1);
+            self.loaded_purchases =
+                Some(Grouped::new(key_count, buyers.zip(self.frozen.items.len() as u32..)));
+        }
+    }
+
+    /// Returns the frozen purchases of `buyer`, and the loaded ones that have been grouped.
+    #[inline]
+    pub fn iter_purchases(&self, buyer: MemberId) -> impl Iterator<Item = u32> + Clone + use<'_> {
+        let loaded = self.loaded_purchases.as_ref().map_or(&[][..], |it| it.get(buyer.to_index()));
+        self.frozen.purchases_by_member.get(buyer.to_index()).iter().chain(loaded).copied()
     }
 
     /// Returns each loaded item that settles or has another blocker, with its old and its new blocker.

@@ -1,5 +1,7 @@
 //! The state of a position during a close. Cash and each shard have one table of them.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use smallvec::SmallVec;
 
 use crate::close::backlog::{Cursor, UNBLOCKED};
@@ -61,21 +63,41 @@ impl Slot {
     }
 }
 
-/// The items of a slot. `blocked` and `receipts` may repeat an item, and keep one whose state changed.
+/// It sorts the oldest first, and the largest debit first within an age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::close) struct BlockedItem {
+    pub age: u32,
+    pub debit: Reverse<u64>,
+    pub id: ItemId,
+}
+
+impl BlockedItem {
+    #[inline]
+    pub fn new(id: ItemId, age: u32, debit: u64) -> Self {
+        Self { age, debit: Reverse(debit), id }
+    }
+}
+
+/// The items of a slot. The lists of blocked items may repeat an item, and keep one whose state changed.
 #[derive(Debug, Default)]
 pub(in crate::close) struct SlotLists {
-    /// The items that it blocks, with their debits.
-    pub blocked: SmallVec<[(ItemId, u64); 1]>,
+    /// The items that it blocks, other than those of `sorted`.
+    pub blocked: SmallVec<[BlockedItem; 1]>,
+    /// The blocked items that completion has had to choose among.
+    pub sorted: BTreeSet<BlockedItem>,
+    /// The number of times that completion has read `blocked`. It saturates.
+    pub pass_count: u8,
     /// The blocked items that would credit it.
     pub receipts: SmallVec<[ItemId; 2]>,
-    /// The loaded items that debit it. For cash, the frozen ones too, once it has been short.
+    /// The loaded items that debit it. For cash, only those that were loaded on all shards, unless
+    /// `has_all_debits`.
     pub debits: SmallVec<[ItemId; 2]>,
     /// The sum of the quantities of `debits`, for securities.
     pub loaded_quantity: u64,
     /// From the second scan of its queue: a point before which every blocked trade is loaded.
     pub scan_start: Option<Cursor>,
     pub is_scanned: bool,
-    pub has_frozen_debits: bool,
+    pub has_all_debits: bool,
 }
 
 #[derive(Debug)]
@@ -87,6 +109,10 @@ pub(in crate::close) struct SlotTable {
 impl SlotTable {
     pub fn new(slots: Vec<Slot>) -> Self {
         Self { slots, lists: vec![SlotLists::default()] }
+    }
+
+    pub fn reserve_lists(&mut self, count: usize) {
+        self.lists.reserve(count);
     }
 
     #[inline]

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use kairn_protocol::MemberId;
+use kairn_protocol::{MemberId, prefetch_line};
 
 use super::{
     Context, ShardState,
     shard_state::State,
-    slots::{ItemId, Slot, SlotId, SlotLists, SlotTable},
+    slots::{BlockedItem, ItemId, Slot, SlotId, SlotLists, SlotTable},
 };
 use crate::close::{
     Blocker,
@@ -251,7 +251,11 @@ impl<'s, 'a> Solver<'s, 'a> {
         self.set_state(id, State::Blocked(blocker));
         let slot = get_debit_slot(id, item, blocker);
         if self.is_tracked(slot) {
-            self.get_lists_mut(slot).blocked.push((id, get_debit(slot, item)));
+            self.get_lists_mut(slot).blocked.push(BlockedItem::new(
+                id,
+                item.age,
+                get_debit(slot, item),
+            ));
             if self.is_debit_covered(id, item, blocker) {
                 self.mark_dirty(slot);
             }
@@ -386,7 +390,7 @@ impl<'s, 'a> Solver<'s, 'a> {
         None
     }
 
-    /// Returns the number of items that debit `slot`. For cash, call [`Self::list_frozen_purchases`] first.
+    /// Returns the number of items that debit `slot`. For cash, call [`Self::list_purchases`] first.
     #[inline]
     pub fn count_debits(&self, slot: SlotId) -> usize {
         self.get_frozen_sales(slot).len() + self.get_lists(slot).debits.len()
@@ -412,14 +416,27 @@ impl<'s, 'a> Solver<'s, 'a> {
         if slot.is_cash() { 0..0 } else { self.get_shard(slot.shard).frozen.get_sales(slot.index) }
     }
 
-    /// Adds a member's new purchases to the debits of its cash slot, once.
-    pub fn list_frozen_purchases(&mut self, slot: SlotId) {
+    /// Adds the purchases that the shards had to the debits of a member's cash slot, once.
+    pub fn list_purchases(&mut self, slot: SlotId) {
         let lists = self.cash.get_lists_mut(slot.index);
-        if !std::mem::replace(&mut lists.has_frozen_debits, true) {
-            for (shard, frozen) in (0..).zip(&self.context.batch.shards) {
-                let purchases = frozen.purchases_by_member.get(slot.index as usize);
-                lists.debits.extend(purchases.iter().map(|&index| ItemId { shard, index }));
+        if !std::mem::replace(&mut lists.has_all_debits, true) {
+            for (shard, state) in (0..).zip(&*self.shards) {
+                let purchases = state.iter_purchases(MemberId(slot.index as u16));
+                lists.debits.extend(purchases.map(|index| ItemId { shard, index }));
             }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_item(&self, id: ItemId) {
+        self.get_shard(id.shard).prefetch_item(id.index);
+    }
+
+    #[inline]
+    pub fn prefetch_slots(&self, id: ItemId) {
+        let (shard, item) = (self.get_shard(id.shard), self.get_item(id));
+        for slot in [item.buyer_slot, item.seller_slot] {
+            prefetch_line(&shard.table.slots, slot as usize * size_of::<Slot>());
         }
     }
 }

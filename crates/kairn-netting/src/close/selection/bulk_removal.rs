@@ -1,0 +1,135 @@
+//! Drops most purchases of the members that are short of cash, in parallel.
+//!
+//! Each short member ranks its purchases as [`super::removal`] would, and plans to drop the lowest
+//! until little of its deficit remains. The shards then drop those that make no other slot short. The
+//! others, and the choice of the last few, are left to the serial removal.
+
+use kairn_protocol::MemberId;
+
+use super::{
+    shard_state::State,
+    slots::ItemId,
+    solver::{Solver, get_credit_slots},
+};
+use crate::{
+    Parallelism,
+    close::{Blocker, frozen::iter_members},
+};
+
+/// With fewer trades of short members than this, the serial removal does all the work.
+const MIN_BULK_TRADES: i64 = 4096;
+/// A member's plan ends when its deficit is at most this many mean amounts.
+const REMAINING_MEAN_AMOUNTS: i128 = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Candidate {
+    score: u64,
+    amount: u64,
+    id: ItemId,
+    is_harmless: bool,
+}
+
+/// `solvers` are by shard, and `slacks` is the slack of each member's cash.
+pub(super) fn drop_harmless_purchases(
+    solvers: &mut [Solver],
+    slacks: &[i128],
+    parallelism: Parallelism,
+) {
+    let context = solvers[0].context;
+    let short_members: Vec<_> =
+        iter_members(slacks.len()).filter(|it| slacks[it.to_index()] < 0).collect();
+    let list_totals =
+        |member| [&context.batch.edges, &context.backlog.edges].map(|it| it.get_totals(member));
+    if short_members.iter().flat_map(|it| list_totals(*it)).map(|it| it.trade_count).sum::<i64>()
+        < MIN_BULK_TRADES
+    {
+        return;
+    }
+    // An ample member stays covered, whatever the short members drop.
+    let deficit_sum: i128 = short_members.iter().map(|member| -slacks[member.to_index()]).sum();
+    let is_ample = iter_members(slacks.len()).zip(slacks).map(|(member, slack)| {
+        *slack >= deficit_sum.min(list_totals(member).iter().map(|totals| totals.sales).sum())
+    });
+    let is_ample: Vec<_> = is_ample.collect();
+    let ample_members = iter_members(slacks.len()).filter(|member| is_ample[member.to_index()]);
+    if ample_members.flat_map(list_totals).map(|it| it.trade_count).sum::<i64>() < MIN_BULK_TRADES {
+        return;
+    }
+
+    let candidates =
+        parallelism.map(&mut *solvers, |solver| solver.list_candidates(&short_members, &is_ample));
+    let plans = parallelism.map(short_members.iter().enumerate(), |(index, member)| {
+        let parts = candidates
+            .iter()
+            .map(|(candidates, starts)| &candidates[starts[index]..starts[index + 1]]);
+        let mut candidates = parts.collect::<Vec<_>>().concat();
+        candidates.sort_unstable_by_key(|it| {
+            (u128::from(it.score) << 64) | (u128::from(it.id.shard) << 32) | u128::from(it.id.index)
+        });
+        let mut deficit = -slacks[member.to_index()];
+        let min_deficit = REMAINING_MEAN_AMOUNTS * i128::from(context.mean_amount);
+        candidates.retain(|it| {
+            let is_planned = deficit > min_deficit && i128::from(it.amount) <= deficit;
+            deficit -= if is_planned { it.amount.into() } else { 0 };
+            is_planned && it.is_harmless
+        });
+        candidates
+    });
+    let mut by_shard = vec![Vec::new(); solvers.len()];
+    plans.iter().flatten().for_each(|it| by_shard[it.id.shard as usize].push(it.id));
+    parallelism.map(solvers.iter_mut().zip(by_shard), |(solver, mut ids)| {
+        ids.sort_unstable();
+        ids.iter().for_each(|id| solver.prefetch_item(*id));
+        for id in ids {
+            // Another drop may have taken the slack of the buyer's securities.
+            if solver.is_removable(id, solver.get_item(id)) {
+                solver.drop_item(id, State::Blocked(Blocker::Cash));
+            }
+        }
+        solver.complete_selection();
+    });
+}
+
+impl Solver<'_, '_> {
+    /// On a single shard: returns the droppable purchases of `buyers`, and the start of each buyer's.
+    fn list_candidates(
+        &mut self,
+        buyers: &[MemberId],
+        is_ample: &[bool],
+    ) -> (Vec<Candidate>, Vec<usize>) {
+        self.shards[0].group_loaded_purchases();
+        let (shard, mut candidates, mut starts) = (&self.shards[0], Vec::new(), vec![0]);
+        let iter_purchases = |buyer: &MemberId| {
+            let indexes = shard
+                .iter_purchases(*buyer)
+                .filter(|it| shard.states[*it as usize] == State::Selected);
+            indexes.map(|index| ItemId { shard: shard.index as u32, index })
+        };
+        let ids = buyers.iter().flat_map(iter_purchases);
+        ids.clone().for_each(|id| self.prefetch_item(id));
+        ids.for_each(|id| self.prefetch_slots(id));
+        for buyer in buyers {
+            for (id, item) in iter_purchases(buyer).map(|id| (id, self.get_item(id))) {
+                if item.amount == 0 {
+                    continue;
+                }
+                let cash_damage = if is_ample[item.seller.to_index()] { 0 } else { item.amount };
+                let cost = self.estimate_own_cost(id, item) + u128::from(cash_damage);
+                candidates.push(Candidate {
+                    score: super::removal::compute_score(
+                        cost,
+                        self.context.get_weight(item),
+                        item.amount,
+                    ),
+                    amount: item.amount,
+                    id,
+                    is_harmless: cash_damage == 0
+                        && self.get_slack(get_credit_slots(id, item)[1]) >= item.quantity.into(),
+                });
+            }
+            starts.push(candidates.len());
+        }
+        self.visits += candidates.len() as u64;
+        (candidates, starts)
+    }
+}

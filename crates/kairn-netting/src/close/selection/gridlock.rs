@@ -1,0 +1,129 @@
+//! Decides when cash is in gridlock, and then lets [`crate::gridlock`] choose among the items.
+//!
+//! A few members that lack cash lose about their deficits, which is the least possible. If most members
+//! run short, each drop causes others, and the removal loses far more than a flow would.
+
+use super::{
+    Context,
+    shard_state::State,
+    slots::ItemId,
+    solver::{Solver, get_cash_slot},
+};
+use crate::{
+    Parallelism,
+    close::{Blocker, frozen::iter_members},
+    gridlock::{Candidate, Problem, compute_operation_limit, resolve_gridlock},
+};
+
+/// The flow is solved if the value that waits for cash exceeds the deficits by this part of the batch,
+const MIN_LOSS_DIVISOR: i128 = 400;
+/// and the members that ran short have this part of its sales.
+const MIN_SHORT_SALES_DIVISOR: i128 = 3;
+
+/// The steps on all shards.
+impl Solver<'_, '_> {
+    /// Returns whether the members that have been short of cash have a large part of the sales: the new
+    /// ones, or the waiting ones in a batch without any.
+    pub fn is_shortage_widespread(&self) -> bool {
+        let Context { batch, backlog, roles, .. } = self.context;
+        let edges = if batch.count_trades() > 0 { &batch.edges } else { &backlog.edges };
+        let short_members = iter_members(roles.len())
+            .filter(|it| self.get_lists(get_cash_slot(*it)).has_all_debits);
+        let short_sales: i128 = short_members.map(|member| edges.get_totals(member).sales).sum();
+        short_sales > 0
+            && (short_sales * MIN_SHORT_SALES_DIVISOR).unsigned_abs() >= edges.sum_amounts()
+    }
+
+    /// `old_slacks` are those of cash before any purchase was dropped.
+    pub fn has_lost_much(&self, old_slacks: &[i128]) -> bool {
+        let (mut value, mut loss) = (0, old_slacks.iter().map(|slack| 0.min(*slack)).sum::<i128>());
+        for shard in &*self.shards {
+            for (item, state) in shard.frozen.items.iter().chain(&shard.loaded).zip(&shard.states) {
+                value += i128::from(item.amount);
+                loss +=
+                    if *state == State::Blocked(Blocker::Cash) { item.amount.into() } else { 0 };
+            }
+        }
+        loss * MIN_LOSS_DIVISOR > value
+    }
+
+    /// Replaces the selection with the flow's, if that is better. If a slot is still short, the flow is
+    /// compared with the locked items alone. Returns the numbers of candidates and of operations.
+    pub fn solve_flow(&mut self, is_covered: bool, parallelism: Parallelism) -> (u64, u64) {
+        let context = self.context;
+        let slot_starts = self.shards.iter().scan(0, |start, shard| {
+            Some(std::mem::replace(start, *start + shard.table.slots.len() as u32))
+        });
+        let inputs: Vec<_> = self.shards.iter().zip(slot_starts).collect();
+        let parts = parallelism.map(inputs, |(shard, slot_start)| {
+            let mut slacks: Vec<_> = shard.table.slots.iter().map(|slot| slot.slack).collect();
+            let mut cash_changes = vec![0; context.roles.len()];
+            let (mut candidates, mut indexes) =
+                (Vec::with_capacity(shard.states.len()), Vec::with_capacity(shard.states.len()));
+            let items = shard.frozen.items.iter().chain(&shard.loaded).zip(&shard.states);
+            for ((item, state), index) in items.zip(0..) {
+                if !matches!(state, State::Selected | State::Blocked(_)) {
+                    continue;
+                }
+                if *state == State::Selected && !is_covered {
+                    slacks[item.seller_slot as usize] += i128::from(item.quantity);
+                    slacks[item.buyer_slot as usize] -= i128::from(item.quantity);
+                    cash_changes[item.buyer.to_index()] += i128::from(item.amount);
+                    cash_changes[item.seller.to_index()] -= i128::from(item.amount);
+                }
+                indexes.push(index);
+                candidates.push(Candidate {
+                    amount: item.amount,
+                    quantity: item.quantity,
+                    buyer_position: slot_start + item.buyer_slot,
+                    seller_position: slot_start + item.seller_slot,
+                    buyer: item.buyer,
+                    seller: item.seller,
+                    weight: context.get_weight(item) as u8,
+                    is_selected: *state == State::Selected && is_covered,
+                });
+            }
+            (candidates, slacks, cash_changes, indexes)
+        });
+        let (candidates, slacks, cash_changes, indexes): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+            parts.into_iter().collect();
+        let mut candidates = candidates.concat();
+        let cash_slacks = self.cash.slots.iter().enumerate();
+        let cash_slacks = cash_slacks.map(|(member, slot)| {
+            slot.slack + cash_changes.iter().map(|it| it[member]).sum::<i128>()
+        });
+        let problem = Problem {
+            candidates: &candidates,
+            cash_slacks: &cash_slacks.collect::<Vec<_>>(),
+            securities_slacks: &slacks.concat(),
+            free_delivery_value: context.mean_amount,
+            operation_limit: compute_operation_limit(candidates.len()),
+        };
+        let resolution = resolve_gridlock(&problem, parallelism);
+        resolution.toggled.iter().for_each(|index| candidates[*index as usize].is_selected ^= true);
+
+        let ids = (0..)
+            .zip(&indexes)
+            .flat_map(|(shard, indexes)| indexes.iter().map(move |&index| ItemId { shard, index }));
+        let mut dropped = Vec::new();
+        for (id, candidate) in ids.zip(&candidates) {
+            match (self.get_state(id) == State::Selected, candidate.is_selected) {
+                (false, true) => self.select(id, State::Selected),
+                (true, false) => dropped.push(id),
+                _ => {}
+            }
+        }
+        // Completion corrects the blocker of a trade whose buyer can pay.
+        for id in dropped {
+            self.drop_item(
+                id,
+                State::Blocked(if self.get_item(id).amount > 0 {
+                    Blocker::Cash
+                } else {
+                    Blocker::Securities
+                }),
+            );
+        }
+        (candidates.len() as u64, resolution.operation_count)
+    }
+}
