@@ -1,6 +1,6 @@
 # K7: a majority that restarts while one replica is dead waits for the operator
 
-Status: open
+Status: open. With five replicas it is fixed once the dead one has been silent for 15 to 20 s; see [active-set.md](active-set.md).
 
 **Found by** a model reading the records of release 0.5.0.
 
@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A starting replica does not trust its disk. Without a serving majority, it needs an answer from every other replica; see [rejoin](rejoin.md).
 
-**Why it is open.** No safe fix exists. Take 2f + 1 replicas, of which one is silent and the others have restarted, and compare two executions:
+**Why it is open.** No safe fix exists if the loss and the restarts coincide. An earlier version of this entry claimed that for every case, and missed that the survivors can first commit that nothing commits without them. Take 2f + 1 replicas, of which one is silent and the others have restarted, and compare two executions:
 
 1. An entry was committed on the silent replica and f others, and those f come back with disks from before it.
 2. That entry never existed.

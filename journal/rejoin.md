@@ -13,6 +13,8 @@ that commits an entry for it, or from two consecutive polls of every other voter
 its durable log reaches the log floor. With no leader, it copies the log from the best replica.
 `kairn_coordinator::rejoin` decides, and `kairn-consensus` does the I/O.
 
+Of five replicas, those that the [active set](active-set.md) omits need not answer.
+
 ## Choices
 
 - **Keep the lowest log floor, not the newest.** The first design replaced the floor at every poll.

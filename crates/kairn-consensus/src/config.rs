@@ -88,6 +88,8 @@ pub struct ConsensusTuning {
     pub election_timeout_ms: u64,
     /// A leader hands over when its disk trails a majority's by this much three times in a row.
     pub slow_disk_timeout_ms: u64,
+    /// Of five replicas, one that no other has heard for this long leaves the active set.
+    pub inactive_timeout_ms: u64,
     /// The size of the recent entries that are kept in memory.
     pub log_cache_bytes: u64,
     pub log_segment_bytes: u64,
@@ -103,6 +105,7 @@ impl Default for ConsensusTuning {
             heartbeat_interval_ms: 50,
             election_timeout_ms: 540,
             slow_disk_timeout_ms: 200,
+            inactive_timeout_ms: 15_000,
             log_cache_bytes: 64 << 20,
             log_segment_bytes: 64 << 20,
             retained_log_bytes: 64 << 20,

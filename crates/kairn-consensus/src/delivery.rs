@@ -4,7 +4,7 @@
 //! installation as fatal. The owner can therefore be ahead of Raft, and entries that it already has
 //! are skipped.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use futures::{Stream, TryStreamExt};
 use kairn_coordinator::rejoin::LogId;
@@ -69,6 +69,11 @@ impl Delivery {
         let membership = self.log.lock_view().get_last_membership().cloned();
         // The log is purged only after a snapshot is published, so that is read second.
         membership.or_else(|| Some(self.published.lock().as_ref()?.point.membership.clone()))
+    }
+
+    /// Returns the replicas that the newest membership leaves out of its active set.
+    pub fn list_inactive_voters(&self) -> BTreeSet<ReplicaId> {
+        self.get_last_membership().map(|it| it.list_inactive_voters()).unwrap_or_default()
     }
 
     /// Offers `snapshot` from now on, unless a newer one is published.

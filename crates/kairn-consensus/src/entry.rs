@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use kairn_coordinator::rejoin::LogId;
+use kairn_coordinator::{active_set::list_inactive_replicas, rejoin::LogId};
 use kairn_protocol::{DecodeError, LogIndex, ReplicaId, decode_next, encode};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub(crate) fn get_next_index(log_id: Option<LogId>) -> LogIndex {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
-    /// One set, or two while joint.
+    /// One set, two while joint, or four for a reduced [active set](kairn_coordinator::active_set).
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     pub learners: BTreeSet<ReplicaId>,
 }
@@ -28,6 +28,10 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn collect_voters(&self) -> BTreeSet<ReplicaId> {
         self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    pub fn list_inactive_voters(&self) -> BTreeSet<ReplicaId> {
+        list_inactive_replicas(&self.voter_sets)
     }
 }
 

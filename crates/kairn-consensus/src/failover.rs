@@ -18,7 +18,7 @@ use crate::{
     node::Node,
     poll::poll_replica,
     raft::{Metrics, Raft, get_committed_index, iter_responsive_followers, read_metrics},
-    raft_types::{Types, Vote, get_ballot},
+    raft_types::{Types, Vote, from_raft_membership, get_ballot},
 };
 
 /// Lets the other followers notice the exit before the first campaign.
@@ -141,8 +141,7 @@ async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fat
     // The highest id goes first: its ballot wins a tie, so later campaigns cannot disrupt it.
     let lost_leader = metrics.vote.committed.then_some(ballot.candidate.0);
     let is_candidate = |&id: &u64| Some(id) != lost_leader || id == metrics.id;
-    let mut candidates: Vec<_> =
-        metrics.membership_config.voter_ids().filter(is_candidate).collect();
+    let mut candidates: Vec<_> = iter_active_voters(metrics).filter(is_candidate).collect();
     candidates.sort_by_key(|&id| (is_lagging(node, ReplicaId(id)), Reverse(id)));
     sleep(FIRST_CAMPAIGN_DELAY).await;
     for &candidate in candidates.iter().cycle().take(CAMPAIGN_ROUND_COUNT * candidates.len()) {
@@ -162,6 +161,11 @@ async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fat
         sleep(CAMPAIGN_STAGGER).await;
     }
     Ok(())
+}
+
+fn iter_active_voters(metrics: &Metrics) -> impl Iterator<Item = u64> {
+    let membership = from_raft_membership(metrics.membership_config.membership());
+    (&membership.collect_voters() - &membership.list_inactive_voters()).into_iter().map(|id| id.0)
 }
 
 fn is_lagging(node: &Node, replica: ReplicaId) -> bool {
@@ -195,7 +199,7 @@ pub(crate) async fn transfer_leadership(node: &Node) -> Result<(), ConsensusErro
     }
     let max_age = Duration::from_millis(node.config.tuning.election_timeout_ms / 2);
     let (target, _) = iter_responsive_followers(&metrics, max_age)
-        .filter(|(id, _)| metrics.membership_config.voter_ids().any(|voter| voter == id.0))
+        .filter(|(id, _)| iter_active_voters(&metrics).any(|voter| voter == id.0))
         // Ties go to the next id in cyclic order, so that repeated transfers visit every voter.
         .max_by_key(|&(id, matched_index)| {
             (!is_lagging(node, id), matched_index, metrics.id.wrapping_sub(id.0))

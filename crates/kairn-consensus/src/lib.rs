@@ -7,6 +7,7 @@
 //!
 //! - A replica may restart from an old, empty or corrupt disk. It follows
 //!   [`kairn_coordinator::rejoin`] before it votes.
+//! - Five replicas reduce their [active set](kairn_coordinator::active_set) while some are silent, so that the others can restart.
 //! - Of two processes of one replica, the older is refused and stops.
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
 //! - Timeouts grow with the delays, round trips and write times that a replica observes.
@@ -16,6 +17,7 @@
 //!
 //! No openraft type is public or stored on disk.
 
+mod active_set;
 mod backup;
 mod campaign_guards;
 mod clock;
@@ -39,6 +41,7 @@ mod network;
 mod node;
 mod output;
 mod poll;
+mod presence;
 mod proposals;
 mod raft;
 mod raft_types;

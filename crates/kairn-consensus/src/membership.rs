@@ -4,16 +4,21 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
+use kairn_coordinator::active_set::{ActiveSet, get_replica_sets};
 use kairn_protocol::ReplicaId;
 use openraft::{ChangeMembers, EmptyNode};
 use tokio::time::sleep;
 
 use crate::{
+    active_set::append_active_set,
     error::ConsensusError,
     node::Node,
     poll::poll_replica,
     proposals::wait_for_leadership_loss,
-    raft::{Raft, get_committed_index, iter_matched_indexes, read_metrics},
+    raft::{
+        Metrics, Raft, get_committed_index, iter_matched_indexes, read_metrics,
+        require_same_membership,
+    },
     raft_types::from_raft_membership,
 };
 
@@ -37,6 +42,7 @@ async fn change_until_equal(
     raft: &Raft,
     voters: &BTreeSet<ReplicaId>,
 ) -> Result<(), ConsensusError> {
+    let _guard = node.membership_lock.lock().await;
     loop {
         let metrics = read_metrics(raft).map_err(ConsensusError::from_cause)?;
         if metrics.membership_config != metrics.committed_membership_config {
@@ -44,6 +50,17 @@ async fn change_until_equal(
             continue;
         }
         let membership = from_raft_membership(metrics.membership_config.membership());
+        let replica_sets = get_replica_sets(&membership.voter_sets);
+        if replica_sets == std::slice::from_ref(voters) && membership.learners.is_empty() {
+            return Ok(());
+        }
+        // A joint change starts from the whole membership. Its silent replicas need not answer for that.
+        if let Some(reduced) = ActiveSet::find_reduced(&membership.voter_sets) {
+            let next = reduced.plan_step(&reduced.replicas, &BTreeSet::new());
+            append_active_set(raft, &metrics, &next.expect("a replica is inactive")).await?;
+            wait_for_next_membership(raft, &metrics).await?;
+            continue;
+        }
         let new_voters = voters - &membership.collect_voters();
         let new_learners = &new_voters - &membership.learners;
         let obsolete_learners = &membership.learners - voters;
@@ -51,17 +68,27 @@ async fn change_until_equal(
             ChangeMembers::RemoveNodes(obsolete_learners.iter().map(|id| id.0).collect())
         } else if !new_learners.is_empty() {
             ChangeMembers::AddNodes(new_learners.iter().map(|id| (id.0, EmptyNode {})).collect())
-        } else if membership.voter_sets != std::slice::from_ref(voters) {
+        } else {
             let next_voters = match membership.voter_sets.as_slice() {
                 [current] => wait_for_next_voters(node, raft, current, voters).await?,
                 joint => joint.last().expect("a leader has a membership").clone(),
             };
             ChangeMembers::ReplaceAllVoters(next_voters.iter().map(|id| id.0).collect())
-        } else {
-            return Ok(());
         };
-        raft.change_membership(change, false).await.map_err(ConsensusError::from_cause)?;
+        let result = raft.change_membership_if(change, false, [require_same_membership(&metrics)]);
+        result.await.map_err(ConsensusError::from_cause)?;
+        wait_for_next_membership(raft, &metrics).await?;
     }
+}
+
+/// Raft's metrics can lag its answer to a change.
+async fn wait_for_next_membership(raft: &Raft, previous: &Metrics) -> Result<(), ConsensusError> {
+    while read_metrics(raft).map_err(ConsensusError::from_cause)?.membership_config
+        == previous.membership_config
+    {
+        sleep(CHECK_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Returns the next set of voters on the way from `current` to `desired`, once one is safe.

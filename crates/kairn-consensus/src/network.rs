@@ -31,6 +31,7 @@ use tonic::{Response, Status, Streaming};
 use crate::{
     campaign_guards::CampaignLimit,
     codec::PayloadCodec,
+    delivery::Delivery,
     detector::FailureDetector,
     learner_check::LearnerCheck,
     log::LogStore,
@@ -66,6 +67,7 @@ pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub detector: Arc<FailureDetector>,
     pub log: LogStore,
+    pub delivery: Arc<Delivery>,
     pub campaign_limit: Arc<CampaignLimit>,
     pub learner_check: LearnerCheck,
     pub reports: Arc<Reports>,
@@ -208,6 +210,24 @@ impl Link {
         }
     }
 
+    /// openraft lets an inactive replica campaign. Rejoin does not poll such a candidate, so its voters could forget
+    /// their votes, and commit with the old leader before it wins.
+    async fn request_vote(
+        &self,
+        method: ControlMethod,
+        request: &VoteRequest<Types>,
+    ) -> RpcResult<VoteResponse<Types>> {
+        if self
+            .network
+            .delivery
+            .list_inactive_voters()
+            .contains(&get_ballot(&request.vote).candidate)
+        {
+            return Err(to_rpc_error(Status::cancelled("this replica is not in the active set")));
+        }
+        self.call_control(method, request).await
+    }
+
     async fn call_control<T: serde::de::DeserializeOwned>(
         &self,
         method: ControlMethod,
@@ -250,7 +270,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        self.call_control(ControlMethod::Vote, &request).await
+        self.request_vote(ControlMethod::Vote, &request).await
     }
 
     async fn pre_vote(
@@ -264,7 +284,7 @@ impl RaftNetworkV2<Types> for Link {
         if self.network.detector.is_slow_election_pending(&self.network.log) {
             return Err(to_rpc_error(Status::cancelled("an election is waiting for slow disks")));
         }
-        self.call_control(ControlMethod::PreVote, &request).await
+        self.request_vote(ControlMethod::PreVote, &request).await
     }
 
     async fn transfer_leader(

@@ -28,6 +28,7 @@ use crate::{
     log::LogStore,
     network::Network,
     output::SnapshotPoint,
+    presence::Presence,
     raft::Raft,
     reports::Reports,
     status::Status,
@@ -56,6 +57,9 @@ pub(crate) struct Node {
     pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
     pub granted_pre_vote: GrantedPreVote,
+    pub presence: Presence,
+    /// Held while a change of the membership is planned and committed.
+    pub membership_lock: tokio::sync::Mutex<()>,
     pub reports: Arc<Reports>,
     pub rejoin: Mutex<Rejoin>,
     /// A replica that has joined the cluster although the own log named no other voter.
@@ -99,6 +103,7 @@ impl Node {
             detector: self.detector.clone(),
             reports: self.reports.clone(),
             log: self.log.clone(),
+            delivery: self.delivery.clone(),
             campaign_limit: self.campaign_limit.clone(),
             learner_check: self.create_learner_check(),
         };

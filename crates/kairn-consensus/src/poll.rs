@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream::FuturesUnordered};
-use kairn_coordinator::{promotion::RestoredReplicas, rejoin::Report};
+use kairn_coordinator::{
+    active_set::list_inactive_replicas, promotion::RestoredReplicas, rejoin::Report,
+};
 use kairn_protocol::{ReplicaId, decode, encode};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -22,12 +24,12 @@ use crate::{
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(crate) fn build_report(node: &Node) -> Report {
-    let snapshot = node.delivery.get_published();
     let (last_log_id, membership) = {
+        // The lock keeps a purge from pairing the end of the log with the membership of an older snapshot.
         let view = node.log.lock_view();
-        (view.get_last(), view.get_last_membership().cloned())
+        let get_published = || Some(node.delivery.get_published()?.point.membership);
+        (view.get_last(), view.get_last_membership().cloned().or_else(get_published))
     };
-    let membership = membership.or(snapshot.map(|snapshot| snapshot.point.membership));
     // A replica raises its vote before it clears this flag, so the flag is read first.
     let has_lost_disk = node.log.has_lost_disk();
     let time_ms = node.clock.get_majority_time().map_or(0, |time| time.time_ms);
@@ -39,6 +41,7 @@ pub(crate) fn build_report(node: &Node) -> Report {
         voter_sets: membership.as_ref().map(|it| it.voter_sets.clone()).unwrap_or_default(),
         learners: membership.map(|it| it.learners.clone()).unwrap_or_default(),
         has_lost_disk,
+        supports_active_set: true,
         has_abandoned_log: node.log.has_abandoned_log()
             || time_ms >= node.config.bootstrap_deadline_ms,
         is_active_leader: status.role == Role::Leader && status.has_majority,
@@ -62,6 +65,8 @@ pub(crate) fn answer_poll(
         return Err(error);
     }
     let report = build_report(node);
+    let supporting =
+        node.presence.list_by_support(true).into_iter().chain([node.config.replica_id]);
     Ok(PollReply {
         report: encode(&report).into(),
         learners: report.learners.iter().map(|id| id.0).collect(),
@@ -71,6 +76,8 @@ pub(crate) fn answer_poll(
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
         is_caller_unverified: false,
+        supporting_replicas: supporting.map(|id| id.0).collect(),
+        responsive_replicas: node.transport.list_responsive().iter().map(|id| id.0).collect(),
         write_duration_ms: node.log.get_write_duration().as_millis().try_into().unwrap_or(u32::MAX),
     })
 }
@@ -89,6 +96,8 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let reply = result?;
     let write_duration = Duration::from_millis(reply.write_duration_ms.into());
     node.transport.round_trips.record_write_duration(peer, write_duration);
+    node.presence.record_reply(peer, &reply);
+    let supports_active_set = reply.supporting_replicas.contains(&peer.0);
     if let Some(stamp) = reply.stamp {
         node.incarnation.record_peer_stamp(peer, stamp);
     }
@@ -98,8 +107,14 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let is_lost_majority_allowed = reply.is_lost_majority_allowed;
     let ledger_replicas = reply.ledger_replicas.into_iter().map(ReplicaId).collect();
     let lost_replicas = reply.lost_replicas.into_iter().map(ReplicaId).collect();
-    let report =
-        Report { learners, is_lost_majority_allowed, lost_replicas, ledger_replicas, ..report };
+    let report = Report {
+        learners,
+        is_lost_majority_allowed,
+        lost_replicas,
+        ledger_replicas,
+        supports_active_set,
+        ..report
+    };
     Ok((report, !reply.is_caller_unverified))
 }
 
@@ -119,10 +134,13 @@ pub(crate) async fn poll_clocks(node: Arc<Node>) {
     loop {
         // A quorum of a joint membership includes a majority of its newer half.
         let Report { mut voter_sets, learners, .. } = build_report(&node);
+        let inactive = list_inactive_replicas(&voter_sets);
         let mut voters = voter_sets.pop().unwrap_or_else(|| node.config.genesis_voters.clone());
         node.clock.set_voters(voters.clone());
-        let needed_count = voters.len() / 2 + usize::from(!voters.remove(&node.config.replica_id));
-        node.transport.round_trips.set_voters(voters.clone(), needed_count);
+        let (quorum_size, mut active) = (voters.len() / 2 + 1, &voters - &inactive);
+        let needed_count = quorum_size - usize::from(active.remove(&node.config.replica_id));
+        node.transport.round_trips.set_voters(active, needed_count);
+        voters.remove(&node.config.replica_id);
         let is_leader = node.status.borrow().role == Role::Leader;
         voters.extend(learners.into_iter().filter(|_| is_leader));
         future::join_all(voters.into_iter().map(|peer| poll_replica(&node, peer))).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kairn_protocol::{LogIndex, ReplicaId};
-use openraft::async_runtime::WatchReceiver;
+use openraft::{Precondition, async_runtime::WatchReceiver};
 
 use crate::{delivery::StateMachine, error::FatalError, raft_types::Types};
 
@@ -22,6 +22,13 @@ pub(crate) async fn wait_for_raft_error(raft: &Raft) -> FatalError {
     let mut changes = raft.server_metrics();
     while changes.changed().await.is_ok() {}
     read_metrics(raft).err().unwrap_or_else(|| FatalError::from_raft("the core task has ended"))
+}
+
+/// Makes Raft refuse a change of membership that was planned from outdated `metrics`.
+pub(crate) fn require_same_membership(metrics: &Metrics) -> Precondition<Types> {
+    Precondition::LastMembershipLogId {
+        last_membership_log_id: *metrics.membership_config.log_id(),
+    }
 }
 
 pub(crate) fn get_committed_index(metrics: &Metrics) -> Option<LogIndex> {

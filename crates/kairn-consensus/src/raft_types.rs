@@ -69,7 +69,7 @@ pub(crate) fn from_raft_membership(membership: &RaftMembership) -> Membership {
     }
 }
 
-fn to_raft_membership(membership: &Membership) -> RaftMembership {
+pub(crate) fn to_raft_membership(membership: &Membership) -> RaftMembership {
     let voter_sets = membership.voter_sets.iter().map(|set| set.iter().map(|id| id.0).collect());
     RaftMembership::new_with_defaults(
         voter_sets.collect(),

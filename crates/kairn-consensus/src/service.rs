@@ -143,6 +143,14 @@ impl Call<Envelope> {
         if !self.node.rejoin.lock().is_rejoined() {
             return Err(to_refusal(format!("Rejoin forbids a vote for {ballot:?}")));
         }
+        // Release 0.6.0 campaigns while it is inactive, and as leader would restore the voters in one step.
+        if !self.message.supports_active_set
+            && !self.node.delivery.list_inactive_voters().is_empty()
+        {
+            return Err(to_refusal(
+                "the candidate's release does not support the reduced active set",
+            ));
+        }
         if !self.node.rejoin.lock().may_grant_vote(ballot) {
             // A pre-vote raises no term, so only a denial can tell the candidate that its term is
             // too low. It may be the only replica whose log can win.

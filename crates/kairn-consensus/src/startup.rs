@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
+    active_set,
     campaign_guards::GrantedPreVote,
     clock::Clock,
     config::ConsensusConfig,
@@ -96,6 +97,8 @@ impl Consensus {
             detector,
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),
+            presence: Default::default(),
+            membership_lock: Default::default(),
             rejoin: Mutex::new(rejoin),
             added_signer: Mutex::default(),
             reports: Arc::new(reports),
@@ -141,6 +144,8 @@ impl Node {
             poll::poll_voters_during_silence(self, &raft),
             failover::hand_over_if_disk_is_slow(self, &raft),
             watchdog::hand_over_if_stalled(self),
+            active_set::measure_silence(self),
+            active_set::adapt_active_set(self, &raft),
             maintenance::compact_log(self, &raft),
         )?;
         Ok(())

@@ -25,6 +25,8 @@ pub struct Status {
     pub voters: BTreeSet<ReplicaId>,
     /// The same for the newest membership that is known to be committed.
     pub committed_voters: BTreeSet<ReplicaId>,
+    /// Those of `voters` that a reduced active set leaves out. They count in no quorum, and have the role of a learner.
+    pub inactive_voters: BTreeSet<ReplicaId>,
     pub learners: BTreeSet<ReplicaId>,
     pub is_joint: bool,
     /// The log is complete. The state machine may still be replaying it.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kairn_coordinator::active_set::get_replica_sets;
 use kairn_protocol::ReplicaId;
 use openraft::{ServerState, async_runtime::WatchReceiver};
 use tokio::time::Instant;
@@ -49,13 +50,15 @@ pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Result<(), Fatal
 }
 
 fn build_status(node: &Node, metrics: &Metrics) -> Status {
+    let membership = from_raft_membership(metrics.membership_config.membership());
+    let inactive_voters = membership.list_inactive_voters();
     let role = match metrics.state {
         ServerState::Leader => Role::Leader,
+        _ if inactive_voters.contains(&node.config.replica_id) => Role::Learner,
         ServerState::Candidate => Role::Candidate,
         ServerState::Follower => Role::Follower,
         ServerState::Learner | ServerState::Shutdown => Role::Learner,
     };
-    let membership = from_raft_membership(metrics.membership_config.membership());
     let committed_membership =
         from_raft_membership(metrics.committed_membership_config.membership());
     let voters = membership.collect_voters();
@@ -76,7 +79,8 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
         leader: metrics.current_leader.map(ReplicaId),
         voters,
         committed_voters: committed_membership.collect_voters(),
-        is_joint: membership.voter_sets.len() > 1,
+        inactive_voters,
+        is_joint: get_replica_sets(&membership.voter_sets).len() > 1,
         learners: membership.learners,
         is_rejoined: true,
         has_majority: detector.has_majority(),

@@ -121,6 +121,11 @@ impl Transport {
         self.answer_times.lock().get(&peer).is_some_and(|time| time.elapsed() < PAGE_TIMEOUT)
     }
 
+    pub fn list_responsive(&self) -> Vec<ReplicaId> {
+        let peers = Vec::from_iter(self.answer_times.lock().keys().copied());
+        peers.into_iter().filter(|peer| self.is_responsive(*peer)).collect()
+    }
+
     pub fn get_read_timeout(&self) -> Duration {
         CALL_TIMEOUT.max(self.round_trips.compute_read_round_trip() * ROUND_TRIPS_PER_READ)
     }
@@ -224,7 +229,7 @@ impl Transport {
         method: ControlMethod,
         request: &impl Serialize,
     ) -> Result<T, Status> {
-        let envelope = Envelope::from_header(request);
+        let envelope = Envelope { supports_active_set: true, ..Envelope::from_header(request) };
         let send_request = |mut client: Client| async move {
             match method {
                 ControlMethod::Vote => client.vote(envelope).await,

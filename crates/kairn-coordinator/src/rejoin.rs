@@ -6,7 +6,8 @@
 //!
 //! - A leader commits an entry for this process's request ([`Rejoin::handle_floors`]).
 //! - Every other voter answers two consecutive polls from an unchanged process
-//!   ([`Rejoin::handle_poll`]). This is how a whole cluster starts.
+//!   ([`Rejoin::handle_poll`]). This is how a whole cluster starts. A reduced [active set](crate::active_set)
+//!   excuses the replicas that it has omitted.
 //!
 //! The caller persists the vote floor and then accepts appends. The replica votes and campaigns
 //! only once its durable log reaches the log floor. If there is no leader to fill the log, the
@@ -23,7 +24,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use kairn_protocol::{LogIndex, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::promotion::{RestoredReplicas, find_promoted_voters};
+use crate::{
+    active_set::{ActiveSet, get_replica_sets, list_inactive_replicas},
+    promotion::{RestoredReplicas, find_promoted_voters},
+};
 
 /// The terms of history epoch `n` start at `n` times this.
 const TERMS_PER_EPOCH: u64 = 1_000_000;
@@ -77,7 +81,8 @@ pub struct Report {
     pub vote: Ballot,
     /// Includes entries that are not durable yet, because a leader sends those to followers.
     pub last_log_id: Option<LogId>,
-    /// The newest membership in the log: one set, two if joint, or none if the log is empty.
+    /// The newest membership in the log: one set, two if joint, those of [`ActiveSet::to_voter_sets`], or none if
+    /// the log is empty.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// The learners of that membership. They travel beside the encoded report, and 0.5.0 sends none.
     #[serde(skip)]
@@ -97,12 +102,15 @@ pub struct Report {
     /// The ledger's replicas as of `last_log_id`, or none if they are unknown. They travel like `learners`.
     #[serde(skip)]
     pub ledger_replicas: BTreeSet<ReplicaId>,
+    /// The replica follows the rules of the active set, which 0.6.0 does not. It travels like `learners`.
+    #[serde(skip)]
+    pub supports_active_set: bool,
 }
 
 impl Report {
     /// Returns the number of voters, unless the membership is joint or the log is empty.
     fn count_voters(&self) -> Option<usize> {
-        match self.voter_sets.as_slice() {
+        match get_replica_sets(&self.voter_sets) {
             [voters] => Some(voters.len()),
             _ => None,
         }
@@ -140,7 +148,7 @@ impl Report {
         reports: &BTreeMap<ReplicaId, &Report>,
         lost_replicas: &BTreeSet<ReplicaId>,
     ) -> bool {
-        let Some(voters) = self.voter_sets.first() else { return false };
+        let Some(voters) = get_replica_sets(&self.voter_sets).first() else { return false };
         let is_earlier = |id| reports.get(id).is_some_and(|it| it.is_intact_before(epoch));
         let is_lost =
             |id| reports.get(id).map_or(lost_replicas.contains(id), |it| it.has_lost_disk);
@@ -340,7 +348,7 @@ impl Rejoin {
             let ids = report.ledger_replicas.clone();
             self.config.restored_replicas = Some(RestoredReplicas { log_id: log_floor, ids });
         }
-        let voter_sets = match best.voter_sets.as_slice() {
+        let voter_sets = match get_replica_sets(&best.voter_sets) {
             [] => std::slice::from_ref(&self.config.genesis_voters),
             voter_sets => voter_sets,
         };
@@ -353,11 +361,14 @@ impl Rejoin {
         let may_accept_loss =
             self.has_accepted_loss || (self.allowed_epoch.is_some() && self.floors.is_none());
         let is_log_empty = log_floor == LogId::GENESIS;
-        if later.len() >= required.len() || may_accept_loss || is_log_empty {
-            required.extend(later);
-        }
         // Only a new epoch can then have a leader, and a learner may have the best log.
         let promoted_voters = find_promoted_voters(best, &self.config);
+        if later.len() >= required.len() || may_accept_loss || is_log_empty {
+            required.extend(later);
+        } else if promoted_voters.is_none() {
+            let omitted = list_omitted_replicas(best, &reports);
+            required.retain(|id| !omitted.contains(id));
+        }
         required.extend(promoted_voters.iter().flatten());
         required.retain(|&&id| id != own_id && !self.config.lost_replicas.contains(&id));
         let missing: Vec<_> =
@@ -385,14 +396,20 @@ impl Rejoin {
             return Err(Blocker::RivalEpochs(voter_id));
         }
         let learner_blocker = promoted_voters.as_ref().map(|voters| {
-            let learners = voters.iter().filter(|id| voter_sets.iter().any(|it| !it.contains(id)));
+            let inactive = list_inactive_replicas(&best.voter_sets);
+            let is_learner =
+                |id| inactive.contains(id) || voter_sets.iter().any(|it| !it.contains(id));
+            let learners = voters.iter().filter(|id| is_learner(id));
             Blocker::UnpromotedLearners(learners.map(|id| id.0).collect())
         });
+        let unpolled =
+            ActiveSet::find_reduced(&best.voter_sets).map(|it| &it.replicas - &it.polled);
+        let unpolled = unpolled.unwrap_or_default();
         if !is_new_cluster
             && !self.has_accepted_loss
             && let Some(blocker) = voter_sets
                 .iter()
-                .find_map(|it| check_lost_disks(it, &sources).err())
+                .find_map(|it| check_lost_disks(it, &unpolled, &sources).err())
                 .or(learner_blocker)
         {
             let allowed_epoch = self.allowed_epoch.filter(|_| self.floors.is_none());
@@ -454,6 +471,27 @@ impl Rejoin {
     }
 }
 
+/// Returns the replicas that need not answer, because the active set of the `best` log does not poll them.
+///
+/// Any later commit without the polled replicas follows an entry that polls others again. Three of the polled
+/// replicas have stored that one, so under the assumption of Rejoin it would be in the best log.
+///
+/// The checks for rival epochs count all replicas, so nobody is omitted if a report shows another epoch.
+fn list_omitted_replicas(
+    best: &Report,
+    reports: &BTreeMap<ReplicaId, &Report>,
+) -> BTreeSet<ReplicaId> {
+    let Some(ActiveSet { polled, replicas, .. }) = ActiveSet::find_reduced(&best.voter_sets) else {
+        return BTreeSet::new();
+    };
+    let is_ordinary = |report: &&Report| {
+        let (epoch, log_epoch) = (compute_epoch(report.vote.term), best.get_log_epoch());
+        report.supports_active_set
+            && (epoch == log_epoch || (report.has_lost_disk && epoch < log_epoch))
+    };
+    if reports.values().all(is_ordinary) { &replicas - &polled } else { BTreeSet::new() }
+}
+
 /// Returns whether at least half of `voters` are intact, and have no vote after `epoch`. Then no majority
 /// has lost its disks since: each of those would still say so, or have rejoined in a later epoch.
 fn is_half_intact(
@@ -466,12 +504,16 @@ fn is_half_intact(
     2 * voters.iter().filter(is_intact).count() >= voters.len()
 }
 
-/// Fails if so many of `voters` have lost their disks that they could have been a whole quorum.
+/// Fails if so many of `voters` have lost their disks that they could have been a whole quorum. The silence of
+/// an `unpolled` replica is no loss, because no commit depends on it.
 fn check_lost_disks(
     voters: &BTreeSet<ReplicaId>,
+    unpolled: &BTreeSet<ReplicaId>,
     reports: &BTreeMap<ReplicaId, &Report>,
 ) -> Result<(), Blocker> {
-    let is_lost = |id: &&ReplicaId| reports.get(id).is_none_or(|report| report.has_lost_disk);
+    let is_lost = |id: &&ReplicaId| {
+        reports.get(id).map_or(!unpolled.contains(id), |report| report.has_lost_disk)
+    };
     let lost: Vec<_> = voters.iter().filter(is_lost).map(|id| id.0).collect();
     if lost.len() > voters.len() / 2 { Err(Blocker::LostMajority(lost)) } else { Ok(()) }
 }

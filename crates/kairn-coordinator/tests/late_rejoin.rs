@@ -20,6 +20,7 @@ fn late_replica_joins_the_epoch_that_its_peers_have_begun() {
         lost_replicas: Default::default(),
         has_lost_disk: true,
         has_abandoned_log: true,
+        supports_active_set: true,
         is_active_leader: false,
     };
     // Both have stored the new epoch's vote, and replica 2 is still copying the log.

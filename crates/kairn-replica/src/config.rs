@@ -162,6 +162,7 @@ impl Validate for ReplicaConfig {
             ("tuning.scrub_bytes_per_second", tuning.scrub_bytes_per_second, 64 << 10..=1 << 40),
             ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
             ("tuning.min_prefault_bytes", tuning.min_prefault_bytes, 0..=1 << 40),
+            ("consensus.inactive_timeout_ms", consensus.inactive_timeout_ms, 100..=1 << 40),
             ("consensus.election_timeout_ms", consensus.election_timeout_ms, 50..=600_000),
             (
                 "consensus.heartbeat_interval_ms",

@@ -333,6 +333,7 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
             Arc::default(),
         )),
         log: cluster.get_consensus(cluster.list_running()[0]).node.log.clone(),
+        delivery: cluster.get_consensus(cluster.list_running()[0]).node.delivery.clone(),
         campaign_limit: Arc::default(),
     };
     let mut link = network.new_client(FOLLOWER, &openraft::EmptyNode {}).await;

@@ -1,5 +1,6 @@
 //! Clusters of real replicas on an in-memory network and disk, in simulated time.
 
+mod active_set;
 mod cluster;
 mod failover;
 mod guards;

@@ -2,30 +2,35 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::cluster::*;
 
 const STEP_COUNT: usize = 60;
 
 /// Applies random faults under load, with at most two disks lost at a time, then heals and checks
-/// that every acknowledged payload is on every replica.
-async fn check_seed(seed: u64) {
+/// that every acknowledged payload is on every replica. With `has_site_faults`, silent replicas leave the
+/// active set almost at once, whole sites go silent, and the operator removes a replica and adds it again.
+async fn check_seed(seed: u64, has_site_faults: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut cluster = Cluster::new(5, seed);
     cluster
         .network
         .set_default_delay(Duration::ZERO..=Duration::from_millis(rng.random_range(1..30)));
+    for replica in cluster.replicas.values_mut().filter(|_| has_site_faults) {
+        replica.config.tuning.inactive_timeout_ms = 100;
+    }
     cluster.start_all(1..=5).await;
     cluster.write(1).await;
     cluster.check_convergence().await;
     let mut old_disks: Vec<_> = (1..=5).map(|id| cluster.copy_disk(id)).collect();
-    let mut lost_disks = BTreeSet::new();
+    let (mut lost_disks, mut _membership_change) = (BTreeSet::new(), None);
     for _ in 0..STEP_COUNT {
         let running = cluster.list_running();
         lost_disks.retain(|id| !running.contains(id) || !cluster.get_status(*id).is_rejoined);
         let leader = cluster.find_leader().filter(|_| rng.random_bool(0.3));
         let id = leader.unwrap_or(rng.random_range(1..=5));
-        match rng.random_range(0..16) {
+        match rng.random_range(0..if has_site_faults { 20 } else { 16 }) {
             0 => cluster.kill(id).await,
             1 => cluster.cut_power(id).await,
             2 if lost_disks.len() < 2 && lost_disks.insert(id) => cluster.erase_disk(id).await,
@@ -44,6 +49,17 @@ async fn check_seed(seed: u64) {
                     cluster.cut_power(id).await;
                 }
             }
+            16..=18 => {
+                cluster.network.heal();
+                restart_stopped(&mut cluster).await;
+                sleep_ms(rng.random_range(0..3_000)).await;
+                [id, id % 5 + 1].into_iter().for_each(|id| cluster.set_isolated(id, true));
+                sleep_ms(rng.random_range(0..5_000)).await;
+            }
+            19 => {
+                _membership_change =
+                    start_change(&cluster, Some(id).filter(|_| rng.random_bool(0.3)))
+            }
             _ => restart_stopped(&mut cluster).await,
         }
         for _ in 0..rng.random_range(0..8) {
@@ -56,10 +72,23 @@ async fn check_seed(seed: u64) {
     sleep_ms(100).await;
     restart_stopped(&mut cluster).await;
     cluster.write(1).await;
+    for _ in (0..10).filter(|_| has_site_faults) {
+        _membership_change = start_change(&cluster, None);
+        sleep_ms(2_000).await;
+    }
     cluster.check_convergence().await;
     for id in 1..=5 {
         cluster.kill(id).await;
     }
+}
+
+/// Has the leader make every replica but `removed` a voter, unless it would remove itself.
+fn start_change(cluster: &Cluster, removed: Option<u64>) -> Option<AbortOnDropHandle<()>> {
+    let leader = cluster.find_leader().filter(|leader| Some(*leader) != removed)?;
+    let (consensus, voters) =
+        (cluster.get_consensus(leader).clone(), (1..=5).filter(move |id| Some(*id) != removed));
+    let change = async move { drop(consensus.set_membership(to_replica_ids(voters)).await) };
+    Some(AbortOnDropHandle::new(tokio::spawn(change)))
 }
 
 /// Starts the replicas that were killed, or that an injected disk failure has stopped.
@@ -80,15 +109,29 @@ async fn restart_stopped(cluster: &mut Cluster) {
     }
 }
 
-/// `KAIRN_CONSENSUS_SEEDS=FIRST..END` selects other seeds.
 #[test]
 fn keeps_acknowledged_entries_under_random_faults() {
-    let seeds = std::env::var("KAIRN_CONSENSUS_SEEDS").unwrap_or("0..40".to_owned());
+    check_seeds("0..40", false);
+}
+
+#[test]
+fn keeps_acknowledged_entries_while_the_active_set_changes() {
+    check_seeds("0..15", true);
+}
+
+/// `KAIRN_CONSENSUS_SEEDS=FIRST..END` selects other seeds.
+fn check_seeds(default_seeds: &str, has_site_faults: bool) {
+    let seeds = std::env::var("KAIRN_CONSENSUS_SEEDS").unwrap_or(default_seeds.to_owned());
     let (first, end) = seeds.split_once("..").expect("KAIRN_CONSENSUS_SEEDS is not FIRST..END");
     for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
-        builder.enable_time().start_paused(true).build().unwrap().block_on(check_seed(seed));
+        builder
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap()
+            .block_on(check_seed(seed, has_site_faults));
     }
 }

@@ -46,6 +46,9 @@ async fn slow_majority_elects_and_keeps_a_leader() {
             };
             let result = timeout(Duration::from_millis(10 * delay_ms), write).await;
             assert!(result.is_ok(), "no commit with {case}");
+            // The entries that reduce the active set would take syncs of their own.
+            let node = cluster.get_consensus(cluster.wait_for_leader().await).node.clone();
+            let _guard = node.membership_lock.lock().await;
             let status = cluster.get_status(cluster.wait_for_leader().await);
             for _ in 0..5 {
                 assert!(cluster.try_write(2 * delay_ms).await, "{case}");

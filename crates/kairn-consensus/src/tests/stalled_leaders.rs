@@ -40,8 +40,9 @@ async fn leader_that_accepts_no_call_is_replaced() {
         let leader = cluster.wait_for_leader().await;
         *cluster.get_replica(leader).peers.is_refusing_calls.lock() = true;
         wait_for_successor(&mut cluster, leader).await;
-        let status = cluster.get_status(cluster.wait_for_leader().await);
+        let mut status = cluster.get_status(cluster.wait_for_leader().await);
         sleep_ms(30_000).await;
+        status.inactive_voters = to_replica_ids((voter_count == 5).then_some(leader));
         assert_eq!(cluster.get_status(cluster.wait_for_leader().await), status);
     }
 }

@@ -599,6 +599,7 @@ impl Cluster {
             learners: learner.into_iter().filter(|_| self.restored_replicas.is_none()).collect(),
             has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
+            supports_active_set: true,
             ledger_replicas: RestoredReplicas::find_ids(
                 replica.replayed_replicas.as_ref(),
                 replica.get_last_log_id(),

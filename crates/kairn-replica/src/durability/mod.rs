@@ -83,6 +83,9 @@ pub(crate) fn find_lost_batches(node: &Node) -> BatchSet {
 
 /// Returns what this replica must still repair before it counts as a full copy.
 pub(crate) fn find_pending_repair(node: &Node) -> Option<String> {
+    if node.consensus.watch_status().borrow().inactive_voters.contains(&node.id) {
+        return Some("waiting until the leader takes it back into the active set".to_owned());
+    }
     if let Some(error) = &*node.durability.snapshot_error.lock() {
         return Some(format!(
             "the snapshot is damaged, and is rebuilt once a majority of other replicas serves: {error}"

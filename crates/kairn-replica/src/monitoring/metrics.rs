@@ -107,6 +107,11 @@ fn register_status(registry: &mut Registry, node: &Node) {
             ),
             ("term", "The Raft term", Some(status.term)),
             ("voters", "Replicas that vote", Some(status.voters.len() as u64)),
+            (
+                "inactive_voters",
+                "Replicas outside the active set",
+                Some(node.consensus.watch_status().borrow().inactive_voters.len() as u64),
+            ),
             ("log_index", "The last index in the local log", log.last_log_index),
             ("committed_index", "The last index known to be committed", log.committed_index),
             ("applied_index", "The last index that Admission applied", Some(status.applied_index)),

@@ -110,6 +110,7 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
             format!("Replica {id} gets no answer from replica {}.", silent_ids.join(", "));
         problems.push(Problem::new_warning("replica_unreachable", message));
     }
+    problems.extend(find_active_set_problem(node));
     let failed_gateways = node.relay.list_gateways().into_iter().filter(|gateway| {
         !gateway.info.is_draining && gateway.status.as_ref().is_none_or(|it| !it.is_serving)
     });
@@ -122,6 +123,21 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
         problems.push(Problem::new_warning("gateway_unreachable", message));
     }
     problems
+}
+
+fn find_active_set_problem(node: &Node) -> Option<Problem> {
+    let status = node.consensus.watch_status().borrow().clone();
+    let [inactive, active] =
+        [status.inactive_voters.clone(), &status.voters - &status.inactive_voters];
+    (!inactive.is_empty()).then(|| {
+        let message = format!(
+            "The active set is reduced: replica {} does not vote until it has answered a leader again. \
+             Each commit and election needs three of replicas {}.",
+            format_ids(&Vec::from_iter(inactive)),
+            format_ids(&Vec::from_iter(active))
+        );
+        Problem::new_warning("active_set_reduced", message)
+    })
 }
 
 /// The signers follow the replicas only as batches settle, so a majority of the voters may be none of

@@ -13,6 +13,7 @@ mod replica;
 mod report;
 mod restore;
 mod schedule;
+mod site;
 
 use std::{fmt, str::FromStr};
 
@@ -105,6 +106,12 @@ define_faults! {
     SlowDisk(Extra, 3) => replica::slow_down_disk,
     /// A follower runs for a fifth of the time.
     SlowFollower(Extra, 3) => replica::throttle_follower,
+    /// The leader's site goes silent, and of five replicas one or all survivors then restart.
+    LoseSite(Extra, 3) => site::lose_site,
+    /// The links between all sites drop for 1.2 s, four times.
+    FlappingLinks(Extra, 3) => site::flap_links,
+    /// A site is silent, and each sync of a follower that the majority needs takes 3.2 s.
+    SlowNeededFollower(Extra, 3) => site::slow_down_needed_follower,
     /// An auditor and some members read old history from two replicas, as fast as they can.
     HistoryReads(Extra, 1) => history_reads::read_old_history,
     /// Each replica in turn loses its data, as soon as the one before it serves again.

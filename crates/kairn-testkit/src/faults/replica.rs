@@ -53,7 +53,7 @@ pub async fn restart_in_turn(fault: &Fault<'_>) -> Result<String> {
     Ok(format!("{} stopped and restarted in turn", format_replicas(&replicas)))
 }
 
-async fn pause_during<T>(
+pub(super) async fn pause_during<T>(
     fault: &Fault<'_>,
     replicas: &[ReplicaId],
     wait: impl Future<Output = T>,

@@ -88,6 +88,10 @@ fn schedule_faults(
         FaultKind::DelaySettle => 2 * batch_interval_ms,
         FaultKind::HistoryReads => HISTORY_READ_BATCHES * batch_interval_ms,
         FaultKind::Outage => 2 * OUTAGE_BATCHES * batch_interval_ms,
+        FaultKind::LoseSite | FaultKind::SlowNeededFollower => {
+            2 * batch_interval_ms + 6 * TYPICAL_FAULT_DURATION_MS
+        }
+        FaultKind::FlappingLinks => 4 * TYPICAL_FAULT_DURATION_MS,
         _ => TYPICAL_FAULT_DURATION_MS,
     };
     let mut kinds = kinds.to_vec();

@@ -29,6 +29,7 @@ pub(super) struct RunningGateway {
 }
 
 pub(super) struct Simulation {
+    pub inactive_timeout_ms: Option<u64>,
     pub cluster: RefCell<MemoryCluster>,
     pub timings: Arc<Mutex<BTreeMap<Host, Timing>>>,
     pub gateways: RefCell<BTreeMap<GatewayId, RunningGateway>>,
@@ -49,6 +50,7 @@ impl Simulation {
         let max_delay = Duration::from_millis(settings.max_network_delay_ms);
         cluster.network.set_default_delay(Duration::ZERO..=max_delay);
         let simulation = Self {
+            inactive_timeout_ms: settings.inactive_timeout_ms,
             cluster: cluster.into(),
             timings: Arc::default(),
             gateways: RefCell::default(),
@@ -69,6 +71,8 @@ impl Simulation {
         let machine = cluster.get_machine(replica);
         (machine.wall_clock, machine.thread_delay) = timing;
         randomize_tuning(&self.random, machine);
+        let timeout_ms = &mut machine.config.consensus.inactive_timeout_ms;
+        *timeout_ms = self.inactive_timeout_ms.unwrap_or(*timeout_ms);
     }
 
     fn create_timing(&self, host: Host) -> (WallClock, Option<ThreadDelay>) {

@@ -28,7 +28,8 @@ pub(super) async fn replace_replica(simulation: &Simulation, fault: &Fault<'_>) 
     let _added_claim = fault.claim_replica(added, None);
     let destroy_replica =
         || fault.update_replica(removed, 1).map(|()| cluster.borrow_mut().cut_power(removed));
-    if fault.random.draw_bool(0.5) {
+    // A reduced active set may need the replica, and the operator must then start it again.
+    if fault.random.draw_bool(0.5) && simulation.inactive_timeout_ms.is_none() {
         destroy_replica()?;
         // Without this, a restart of the others would wait for the dead replica.
         cluster

@@ -15,6 +15,8 @@ pub struct Settings {
     pub parameters: Parameters,
     pub replica_count: u64,
     pub gateway_count: u16,
+    /// Most outages of a seed are too short to reduce the active set with the default, which `None` selects.
+    pub inactive_timeout_ms: Option<u64>,
     pub max_network_delay_ms: u64,
     /// The probability that one step of a thread is delayed, also without a fault.
     pub thread_delay_probability: f64,
@@ -59,6 +61,7 @@ impl Settings {
             thread_delay_probability: random.choose_item([0.0, 0.1, 0.5]),
             fault_kinds,
             max_fault_gap_ms: random.choose_item([300, 700, 1_400]),
+            inactive_timeout_ms: random.choose_item([Some(100), Some(1_000), None]),
         }
     }
 

@@ -20,7 +20,7 @@ fn promises_hold_under_every_kind_of_fault() {
         rolled.OwnCash rolled.OwnSecurities rolled.OwnHold rolled.OwnUnmatched rolled.Suspended \
         rejected.AgreementLimitExceeded rejected.ConflictingTerms rejected.ConflictingTermsHeld \
         rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
-        replica_exits.Disk replicas_replaced member_disk_errors refusals \
+        replica_exits.Disk replicas_replaced member_disk_errors refusals active_set_reductions \
         misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie \
         misbehavior.Omit";
     for name in faults.chain(outcomes.split_whitespace().map(String::from)) {
