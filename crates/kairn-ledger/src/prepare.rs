@@ -205,21 +205,27 @@ pub fn prepare_entries(
     let mut prepared: Vec<_> =
         entries.into_iter().map(|entry| decode_entry(entry, directory, check)).collect();
     if check == SignatureCheck::Verify {
-        check_signatures(&mut prepared, directory, |_, _, _| None);
+        check_signatures(&mut prepared, directory, |_, _, _| None, |it, _| verify_signatures(it));
     }
     prepared
 }
 
 /// Like [`prepare_entries`], but before rules 5 a signature also counts as valid under the key that
 /// `find_endorsed_key` returns for it. That takes the indexes of the entry and of its command, the digest and the signature.
+///
+/// `verify_items` must return the verdicts of [`verify_signatures`]. It also gets the same indexes and the signer of each item.
 pub fn prepare_endorsed_entries(
     entries: Vec<Entry>,
     directory: &Directory,
     find_endorsed_key: impl Fn([usize; 2], Digest, Signature) -> Option<PublicKey>,
+    verify_items: impl FnOnce(
+        &[(PublicKey, Digest, Signature)],
+        &[([usize; 2], Principal)],
+    ) -> Vec<bool>,
 ) -> Vec<PreparedEntry> {
     let decode = |entry| decode_entry(entry, directory, SignatureCheck::Verify);
     let mut prepared: Vec<_> = entries.into_iter().map(decode).collect();
-    check_signatures(&mut prepared, directory, find_endorsed_key);
+    check_signatures(&mut prepared, directory, find_endorsed_key, verify_items);
     prepared
 }
 
@@ -227,8 +233,12 @@ fn check_signatures(
     entries: &mut [PreparedEntry],
     directory: &Directory,
     find_endorsed_key: impl Fn([usize; 2], Digest, Signature) -> Option<PublicKey>,
+    verify_items: impl FnOnce(
+        &[(PublicKey, Digest, Signature)],
+        &[([usize; 2], Principal)],
+    ) -> Vec<bool>,
 ) {
-    let (mut items, mut statuses) = (Vec::new(), Vec::new());
+    let (mut items, mut signers, mut statuses) = (Vec::new(), Vec::new(), Vec::new());
     for (entry_index, entry) in entries.iter_mut().enumerate() {
         let PreparedBody::Commands(commands) = &mut entry.body else { continue };
         for (command_index, command) in commands.iter_mut().enumerate() {
@@ -238,12 +248,13 @@ fn check_signatures(
                 find_endorsed_key([entry_index, command_index], digest, signature);
             if let Some(key) = directory.get_key(command.signed.signer) {
                 items.push((key, digest, signature));
+                signers.push(([entry_index, command_index], command.signed.signer));
                 statuses.push(&mut command.signature_status);
             }
         }
     }
     for ((status, item), is_valid) in
-        statuses.into_iter().zip(&items).zip(verify_signatures(&items))
+        statuses.into_iter().zip(&items).zip(verify_items(&items, &signers))
     {
         *status = SignatureStatus::Checked { key: item.0, is_valid };
     }

@@ -67,6 +67,7 @@ fn logged_endorsement_replaces_the_signature_only_before_rules_5() {
             vec![Entry::Commands(vec![forgery])],
             network.ledger.admission().directory(),
             |_, _, _| Some(derive_key(SIGNER).public_key()),
+            |items, _| kairn_protocol::verify_signatures(items),
         );
         let output = network.ledger.apply_prepared(prepared.remove(0), &mut |_| {}).unwrap();
         assert_eq!(output.replies[0].outcome, expected, "rules {rules_version}");

@@ -46,6 +46,7 @@ const MAX_STATUS_AGE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Relay {
+    verifier: kairn_signatures::Verifier,
     pub links: Mutex<BTreeMap<GatewayId, LinkHandle>>,
     pub directory: watch::Sender<GatewayDirectory>,
     pub topology_hash: AtomicU64,

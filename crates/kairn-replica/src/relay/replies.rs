@@ -9,6 +9,7 @@ use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
     DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt, Signature,
 };
+use kairn_signatures::Source;
 use tokio::time::Instant;
 
 use super::get_pair_key;
@@ -61,7 +62,15 @@ pub(crate) fn prepare_payloads<'a>(
             .verify_authenticator(&command, &endorsement.authenticator)
             .then_some(key)
     };
-    let prepared = prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key);
+    let verify_items = |items: &[_], signers: &[([usize; 2], Principal)]| {
+        let sources = signers.iter().map(|&([entry_index, command_index], signer)| {
+            let endorsement = endorsements[entry_index].get(command_index).and_then(Option::as_ref);
+            Source { signer, gateway: endorsement.map(|it| it.gateway) }
+        });
+        node.relay.verifier.verify_signatures(items, &Vec::from_iter(sources))
+    };
+    let prepared =
+        prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key, verify_items);
     let (end, command_count) = (Instant::now(), origins.iter().map(|(_, it)| it.len()).sum());
     if command_count > 0 {
         node.relay.hop_stats.lock().record_message(Hop::Verification, end - start, command_count);
