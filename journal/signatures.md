@@ -11,7 +11,7 @@ With 320 members and a group every 15 ms, most groups hold three or four trades,
 |---|---|
 | Every replica verifies | Kept as `skip_endorsement`, and for a replica's direct callers. |
 | Only the gateway verifies | Not built. One faulty gateway could forge any member's command. |
-| The gateway verifies, and each replica checks a tag from the member (PBFT's authenticators) | Chosen. [docs/gateways.md](../docs/gateways.md#commands) has the argument. |
+| The gateway verifies, and each replica checks a tag from the member (PBFT's authenticators) | Chosen for 0.5.0, and withdrawn in 0.6.0. [docs/gateways.md](../docs/gateways.md#commands) has the argument. |
 | The gateway and a second machine each verify and sign a bundle | Not built. It adds a hop, and packets are scarcer than arithmetic. |
 
 ## Result
@@ -48,3 +48,64 @@ The price is 75 bytes in the log for each group, with five replicas, and a weake
 
 On a gateway, at about 1,000 signatures a second, that is under 1% of a core. But a network may have no gateways, or lose them. Each replica then verifies about
 10,000 a second, and the cache saves an estimated 6 to 9% of its core when it has least to spare. It stays. [Whole nodes](testkit.md#own-code-against-the-libraries) later confirmed that estimate.
+
+## A table for each key
+
+Since 0.6.0 every replica verifies every command, which doubled its processor time at the peak. A group has 2.4 trades, and Ed25519 was 44% of the time.
+
+| Option | Verdict |
+|---|---|
+| The library's batch equation, with cached keys | Kept for keys without a table, for processors without AVX-512 IFMA, and for auditors. |
+| A table for each key, with IFMA | Chosen: `kairn-signatures`. |
+| The same without vectors | Not shipped. A prototype took 25 to 29 µs, against the library's 13 to 22. |
+| Half-aggregation, BLS, one-time keys, hash chains | Not built. They save no time at our batch sizes, multiply the log, or let a member split the replicas. |
+| Trusting the verdicts of two other replicas | Not built. It would help on any processor, but two colluding replicas could forge. |
+
+`s B - k A` is a sum of 96 table entries, and a batch shares one inversion. A match with R's bytes proves validity, and the library decides the rest.
+The prototype gave each signature one lane, so it needed eight at a time. Now one signature's entries fill all eight lanes, and three additions combine them.
+Loads and a transposition replaced its gathers through raw pointers. That leaves one `unsafe` call, after the detection of the processor.
+
+A key gets its table after 32 valid signatures, and a call builds at most one, in 0.3 ms. So rotations cost less than the signatures that must precede them, and a start has no pause.
+A signer has one table, which makes 20 MiB for 320 members and 128 MiB for 2,048.
+
+`cargo run --release -p kairn-signatures --example verification_cost`, µs for each signature. The first host is a busy EPYC with IFMA, one run. The second is an idle one without, the median of three.
+
+| Signatures in a batch | 1 | 2 | 4 | 8 | 16 | 128 |
+|---|--:|--:|--:|--:|--:|--:|
+| IFMA: the library | 26.3 | 17.4 | 15.5 | 13.9 | 13.1 | 10.9 |
+| IFMA: tables | 11.6 | 8.3 | 6.9 | 6.1 | 5.7 | 5.3 |
+| IFMA: tables, before the addition was inlined | 12.4 | 9.4 | 7.5 | 6.8 | 6.6 | 6.2 |
+| No IFMA: the library | 44.5 | 32.4 | 24.7 | 20.8 | 19.7 | 17.0 |
+
+I expected the prototype's factor of 3.4, which was measured on a Xeon. Here it is 2.1 to 2.3. The library is much faster on this processor, and 40% of the summation waits at prefetches.
+Entries of 64 bytes, with only x and y, would halve the memory traffic for two more multiplications in seven. I did not build that.
+
+### Testing
+
+`KAIRN_FUZZ_ROUNDS=1200 cargo test -p kairn-signatures` found no difference from the library in 878,400 signatures and 183,600 sums. Keys and R values were of small order, of mixed order,
+non-canonical or off the curve, and scalars were non-canonical or at the limits of their digits. The field operations are compared with a bitwise model, at the limb bounds.
+The fallback would hide a table that never matches, so one test requires a match exactly if the cofactorless equation holds. The default six rounds detected each of eight planted defects.
+Other architectures were checked only by inverting the `cfg` conditions on x86-64.
+
+## Invalid signatures
+
+A failed batch is verified singly. With tables each signature has its own verdict. Without, the verifier remembers each failed pair of signer and gateway, for up to 65,536 signatures.
+That pair's commands are verified singly, and a gateway with two failed signers gets its own batch. Remembering only signers would let a gateway isolate every member, and remembering only
+gateways would let one member split every batch. I did not bisect, because a source fails the common batch only once or twice in that period.
+
+µs for each signature, in batches of 128 of which one is invalid:
+
+| | All valid | Before | A faulty member | A forging gateway, of eight |
+|---|--:|--:|--:|--:|
+| No IFMA, three runs | 19.7, 17.0, 16.9 | 64.0, 61.4, 61.3 | 19.4, 16.8, 16.8 | 20.0, 17.7, 17.6 |
+| IFMA, before the inlining, one run | 7.1 | 39.5 | 6.9 | 7.3 |
+
+Each figure is the fastest of seven passes, so it omits the failure that starts a period. An invalid signature still delays its entry by one single verification, and a forging gateway slows the commands that it carries.
+
+## Not built
+
+- **Verifying at the append.** It can hide at most the verification of one entry: with tables, 12 to 110 µs for 1 to 20 commands, and 0.7 ms for 128. It saves no processor time, and adds a second
+  decoding, a second digest and a change of thread. It was not measured. It is worth trying without IFMA on several cores, where an entry of 128 takes 2.2 ms.
+- **Endorsements without the key.** `Endorsement::member_key` is 32 fixed bytes, so 0.6.0 cannot read an entry without it, and it routes no reply if the endorsements are left out. It needs rules 6, under which
+  every replica is newer: a second encoding of the list, in which a flag stands for the signer's current key. A reply must then be sealed for the key that authenticated the command in `Admission`, which has to
+  return it. The directory at the time of the reply is wrong for `RotateKey` and for its repeats. Gateways must use the same encoding, or the spans of broadcast bundles no longer match the entry.
