@@ -14,11 +14,11 @@ use super::{
 
 /// The largest amount of a window is that of the previous one divided by this.
 const AMOUNT_DIVISOR: i64 = 3;
-/// A later window has this part of the items, or of those that securities may block, or this many
-/// items per member, whichever is most. Each round lets the blocked ones unblock each other.
+/// The length of a later window is the greatest of three counts, each divided by one of these: of the
+/// items, of those that securities may block, and of the ordered pairs of members.
 const FLOW_WINDOW_DIVISOR: usize = 16;
 const CONSTRAINED_WINDOW_DIVISOR: usize = 3;
-const WINDOW_LENGTH_PER_MEMBER: usize = 64;
+const PAIR_WINDOW_DIVISOR: usize = 5;
 /// Exchanges of smaller items cost more in the later rounds than they gain.
 const EXCHANGE_WINDOW_DIVISOR: usize = 32;
 const MIN_WINDOW_LENGTH: usize = 4096;
@@ -79,7 +79,7 @@ impl Solver {
         let mut window = 0..self.paid_count;
         let window_length = (self.paid_count / FLOW_WINDOW_DIVISOR)
             .max(self.lists.deliveries.count_values() / CONSTRAINED_WINDOW_DIVISOR)
-            .max(self.cash_slacks.len() * WINDOW_LENGTH_PER_MEMBER);
+            .max(self.cash_slacks.len().pow(2) / PAIR_WINDOW_DIVISOR);
         while !self.budget.is_low() {
             let Some(is_resolved) = self.run_flow_round(window.clone(), &mut network) else {
                 return;

@@ -124,13 +124,18 @@ fn compute_size_limit(candidates: &[Candidate]) -> u64 {
 }
 
 #[inline]
+fn get_cost(candidate: &Candidate) -> u16 {
+    let weight = u16::from(candidate.weight.max(1));
+    let shift = (weight.ilog2() + 1).saturating_sub(WEIGHT_BITS);
+    COST_PER_WEIGHT * (weight >> shift << shift)
+}
+
+#[inline]
 fn convert_to_item(candidate_index: u32, candidate: &Candidate, positions: &[u32]) -> Item {
     let get_position = |position: u32| match candidate.quantity {
         0 => AMPLE_POSITION,
         _ => positions[position as usize],
     };
-    let weight = u16::from(candidate.weight.max(1));
-    let shift = (weight.ilog2() + 1).saturating_sub(WEIGHT_BITS);
     Item {
         amount: candidate.amount as i64,
         quantity: candidate.quantity as i64,
@@ -139,29 +144,44 @@ fn convert_to_item(candidate_index: u32, candidate: &Candidate, positions: &[u32
         candidate_index,
         buyer: candidate.buyer.0,
         seller: candidate.seller.0,
-        cost: COST_PER_WEIGHT * (weight >> shift << shift),
+        cost: get_cost(candidate),
         is_selected: true,
         was_selected: candidate.is_selected,
         is_fixed: false,
     }
 }
 
-/// The items that the flow does not tell apart: those of one buyer, seller and cost.
+/// The trades that the flow does not tell apart: those of one buyer, seller and cost.
 pub(super) struct ArcGroups {
-    /// By item.
+    /// By candidate or by item. Groups are numbered in the order of their first entries.
     pub indexes: Vec<u32>,
     pub group_count: usize,
 }
 
 impl ArcGroups {
-    pub fn new(items: &[Item]) -> Self {
-        let mut groups = HashMap::with_capacity(items.len() / 4);
-        let indexes = Vec::from_iter(items.iter().map(|item| {
-            let key = [item.buyer, item.seller, item.cost].map(u64::from);
+    /// Groups the candidates, which needs no [`ItemTable`] and so can run beside its construction.
+    pub fn new(candidates: &[Candidate]) -> Self {
+        let mut groups = HashMap::with_capacity(candidates.len() / 4);
+        let indexes = Vec::from_iter(candidates.iter().map(|candidate| {
+            let key = [candidate.buyer.0, candidate.seller.0, get_cost(candidate)].map(u64::from);
             let next_index = groups.len() as u32;
             *groups.entry((key[0] << 32) | (key[1] << 16) | key[2]).or_insert(next_index)
         }));
         Self { indexes, group_count: groups.len() }
+    }
+
+    /// Converts the groups of the candidates to those of `items`.
+    pub fn convert_to_items(&self, items: &[Item]) -> Self {
+        let mut indexes =
+            Vec::from_iter(items.iter().map(|item| self.indexes[item.candidate_index as usize]));
+        let (mut new_indexes, mut group_count) = (vec![u32::MAX; self.group_count], 0);
+        for index in &mut indexes {
+            let new_index = &mut new_indexes[*index as usize];
+            *new_index = group_count.min(*new_index);
+            group_count += u32::from(*new_index == group_count);
+            *index = *new_index;
+        }
+        Self { indexes, group_count: group_count as usize }
     }
 }
 

@@ -32,7 +32,7 @@ use solver::Solver;
 use crate::Parallelism;
 
 const BASE_OPERATION_LIMIT: u64 = 1 << 25;
-const OPERATION_LIMIT_PER_CANDIDATE: u64 = 256;
+const OPERATION_LIMIT_PER_CANDIDATE: u64 = 384;
 
 /// A trade that may be selected or not. Its amount or its quantity may be 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub struct Resolution {
     pub operation_count: u64,
 }
 
-/// Returns a [`Problem::operation_limit`] of several times what such a problem usually needs.
+/// Returns a [`Problem::operation_limit`] that the measured problems of up to 1,000 members stay within.
 pub fn compute_operation_limit(candidate_count: usize) -> u64 {
     BASE_OPERATION_LIMIT + OPERATION_LIMIT_PER_CANDIDATE * candidate_count as u64
 }

@@ -33,9 +33,10 @@ pub(super) struct Solver {
 
 impl Solver {
     pub fn new(problem: &Problem, parallelism: Parallelism) -> Self {
-        let table = ItemTable::new(problem);
-        let (arc_groups, lists) =
-            parallelism.join(|| ArcGroups::new(&table.items), || ItemLists::new(&table));
+        let (table, arc_groups) =
+            parallelism.join(|| ItemTable::new(problem), || ArcGroups::new(problem.candidates));
+        let (lists, arc_groups) = parallelism
+            .join(|| ItemLists::new(&table), || arc_groups.convert_to_items(&table.items));
         let ItemTable { items, class_starts, cash_slacks, securities_slacks } = table;
         let mut budget = Budget::new(problem.operation_limit);
         budget.add_operations(SETUP_PASS_COUNT * problem.candidates.len());
