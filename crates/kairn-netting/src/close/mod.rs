@@ -120,7 +120,11 @@ pub fn close_batch(
     let exclusion = input.exclude_members(&cash_covers, parallelism);
     on_step(Step::Exclusion);
 
-    let context = Context::new(batch, backlog, funding, cash_covers, &exclusion);
+    let losses = parallelism
+        .map(shards.iter().filter(|_| !exclusion.exclusions.is_empty()), |it| {
+            it.iter_expected_losses().collect()
+        });
+    let context = Context::new(batch, backlog, funding, cash_covers, &exclusion, &losses);
     let (work, sweep_cursor) = select_trades(&context, &mut shards, parallelism, on_step);
     let decision = Decision {
         batch_id: batch.batch_id(),

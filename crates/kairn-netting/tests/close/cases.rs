@@ -100,6 +100,19 @@ fn purchase_and_resale_settle_together_whichever_waited() {
 }
 
 #[test]
+fn purchase_and_resale_settle_although_an_older_delivery_would_take_the_securities() {
+    let mut network = Network::with_large_backlog(4);
+    network.deposit(0, 129, 10);
+    network.deposit(2, CASH, 100);
+    network.submit([1, 3], 129, 10, 0);
+    network.settle();
+    // So many other trades of the shard roll that the search on all shards does not know each of them.
+    (0..3000).for_each(|_| _ = network.submit([3, 2], BOND, 1, 0));
+    let chain = [network.submit([0, 1], 129, 10, 100), network.submit([1, 2], 129, 10, 100)];
+    assert_eq!(network.settle().1, chain);
+}
+
+#[test]
 fn deposit_completes_a_waiting_cycle_that_it_cannot_start() {
     for mut network in list_networks(2) {
         exclude_member(&mut network, 0, 1);

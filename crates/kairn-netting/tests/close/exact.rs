@@ -69,5 +69,5 @@ fn small_batches_settle_nearly_the_optimum() {
     }
     let mean_share = shares.iter().sum::<u128>() / shares.len() as u128;
     println!("{optimal_count} of 400 are optimal, and the mean share is {mean_share}%");
-    assert!(optimal_count >= 200 && mean_share >= 80);
+    assert!(optimal_count >= 360 && mean_share >= 96);
 }

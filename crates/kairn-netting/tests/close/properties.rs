@@ -131,7 +131,17 @@ fn cold_warm_restored_and_adopting_replicas_agree() {
 }
 
 #[test]
-fn thread_counts_agree_on_a_batch_that_is_resolved_in_parallel() {
+fn thread_counts_agree_when_few_members_lack_cash() {
+    assert_eq!(compare_thread_counts(50), 0);
+}
+
+#[test]
+fn thread_counts_agree_in_a_gridlock() {
+    assert!(compare_thread_counts(0) > 0);
+}
+
+/// Closes batches that are large enough for threads. Returns the trades that the flow was given.
+fn compare_thread_counts(rich_member_count: u16) -> u64 {
     let mut traffic = Traffic {
         member_count: 60,
         instrument_count: 200,
@@ -142,6 +152,8 @@ fn thread_counts_agree_on_a_batch_that_is_resolved_in_parallel() {
         ..Traffic::new(1)
     };
     let mut network = Network::new(traffic.member_count.into());
+    (0..rich_member_count).for_each(|member| network.deposit(member, 0, 1 << 40));
+    let mut flow_count = 0;
     for _ in 0..2 {
         traffic.submit_trades(&mut network);
         traffic.submit_trades(&mut network);
@@ -164,7 +176,9 @@ fn thread_counts_agree_on_a_batch_that_is_resolved_in_parallel() {
         });
         network.apply(&expected);
         assert!(snapshots.iter().all(|snapshot| *snapshot == network.backlog.snapshot()));
+        flow_count += expected.decision.work.gridlock_trade_count;
     }
+    flow_count
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::{
     context::Role,
     shard_state::State,
     slots::{ItemId, SlotId},
-    solver::{QueuedTrade, Solver, convert_to_limit},
+    solver::{PREFETCH_DISTANCE, QueuedTrade, Solver, convert_to_limit},
 };
 use crate::{
     Parallelism,
@@ -32,8 +32,6 @@ const BASE_SPECULATIVE_COUNT: u64 = 1024;
 const SPECULATIVE_PER_TRADE: u64 = 2;
 /// The most times that the receipts of selected purchases raise the capacities of cash.
 const MAX_CASH_ROUNDS: usize = 64;
-
-const PREFETCH_DISTANCE: usize = 8;
 
 /// What to do with a waiting trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

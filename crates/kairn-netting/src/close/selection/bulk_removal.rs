@@ -7,6 +7,7 @@
 use kairn_protocol::MemberId;
 
 use super::{
+    removal::{compute_score, get_uncovered},
     shard_state::State,
     slots::ItemId,
     solver::{Solver, get_credit_slots},
@@ -56,8 +57,8 @@ pub(super) fn drop_harmless_purchases(
         return;
     }
 
-    let candidates =
-        parallelism.map(&mut *solvers, |solver| solver.list_candidates(&short_members, &is_ample));
+    let candidates = parallelism
+        .map(&mut *solvers, |solver| solver.list_candidates(&short_members, slacks, &is_ample));
     let plans = parallelism.map(short_members.iter().enumerate(), |(index, member)| {
         let parts = candidates
             .iter()
@@ -95,6 +96,7 @@ impl Solver<'_, '_> {
     fn list_candidates(
         &mut self,
         buyers: &[MemberId],
+        slacks: &[i128],
         is_ample: &[bool],
     ) -> (Vec<Candidate>, Vec<usize>) {
         self.shards[0].group_loaded_purchases();
@@ -113,17 +115,13 @@ impl Solver<'_, '_> {
                 if item.amount == 0 {
                     continue;
                 }
-                let cash_damage = if is_ample[item.seller.to_index()] { 0 } else { item.amount };
+                let cash_damage = get_uncovered(slacks[item.seller.to_index()], item.amount);
                 let cost = self.estimate_own_cost(id, item) + u128::from(cash_damage);
                 candidates.push(Candidate {
-                    score: super::removal::compute_score(
-                        cost,
-                        self.context.get_weight(item),
-                        item.amount,
-                    ),
+                    score: compute_score(cost, self.context.get_weight(item), item.amount),
                     amount: item.amount,
                     id,
-                    is_harmless: cash_damage == 0
+                    is_harmless: is_ample[item.seller.to_index()]
                         && self.get_slack(get_credit_slots(id, item)[1]) >= item.quantity.into(),
                 });
             }

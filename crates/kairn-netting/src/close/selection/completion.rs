@@ -166,11 +166,16 @@ impl Solver<'_, '_> {
             return OrderResult::Ordered;
         }
         selected.sort_unstable_by_key(|(_, item)| std::cmp::Reverse(item.order()));
-        // By count of the newest selected deliveries: the slack without them.
-        let mut slacks = vec![self.get_slack(slot)];
-        selected
-            .iter()
-            .for_each(|(_, it)| slacks.push(slacks[slacks.len() - 1] + i128::from(it.quantity)));
+        // By count of the newest selected deliveries: the slack without them, and without only those
+        // whose buyers do not need them.
+        let (mut slacks, mut free_slacks) =
+            (vec![self.get_slack(slot)], vec![self.get_slack(slot)]);
+        for (count, (id, item)) in selected.iter().enumerate() {
+            let quantity = i128::from(item.quantity);
+            let is_free = self.get_slack(get_credit_slots(*id, item)[1]) >= quantity;
+            slacks.push(slacks[count] + quantity);
+            free_slacks.push(free_slacks[count] + if is_free { quantity } else { 0 });
+        }
         let count_newer = |age: u32| selected.partition_point(|(_, item)| item.age > age);
 
         let mut limit = convert_to_limit(slacks[selected.len()]);
@@ -205,7 +210,8 @@ impl Solver<'_, '_> {
             self.visits += 1;
             if newer_count > 0 && slacks[newer_count] >= item.quantity.into() {
                 result = OrderResult::Contested;
-                if self.is_debit_covered(id, &item, Blocker::Cash)
+                if free_slacks[newer_count] >= item.quantity.into()
+                    && self.is_debit_covered(id, &item, Blocker::Cash)
                     && self.swap_delivery(slot, id, &selected[..newer_count])
                 {
                     return OrderResult::Swapped;

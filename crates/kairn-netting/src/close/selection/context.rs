@@ -17,6 +17,9 @@ const MAX_SMALL_BACKLOG_TRADES: usize = 1024;
 /// The weight of a new purchase. Each batch of waiting adds one, up to `MAX_WEIGHT`.
 pub(super) const NEW_WEIGHT: u32 = 4;
 const MAX_WEIGHT: u32 = 128;
+/// Whole trades and cascades make the real loss of a short position about twice its deficit.
+const LOSS_WEIGHT: i128 = 2;
+const FRACTION_BITS: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -36,6 +39,8 @@ pub(in crate::close) struct Context<'a> {
     pub(super) cash_covers: Vec<u64>,
     /// The net cash of the trades between survivors.
     pub(super) locked_cash_nets: Vec<i128>,
+    /// About the slack of cash once securities are resolved. It guides only the ranking of deliveries.
+    pub(super) expected_cash_slacks: Vec<i128>,
     /// Whether it is a survivor, and has a waiting trade with another one.
     pub(super) has_locked_waiting: Vec<bool>,
     /// The age of the batch's own trades.
@@ -52,6 +57,7 @@ impl<'a> Context<'a> {
         funding: &Funding<'a>,
         cash_covers: Vec<u64>,
         exclusion: &ExclusionResult,
+        expected_losses: &[Vec<(MemberId, i128)>],
     ) -> Self {
         let mut roles = vec![Role::Survivor; batch.member_count()];
         for member in exclusion.exclusions.iter().map(|it| it.member.to_index()) {
@@ -69,6 +75,8 @@ impl<'a> Context<'a> {
                 .iter()
                 .any(|&other| other != member && backlog.edges.has_edge(member, other));
         }
+        let expected_cash_slacks =
+            estimate_cash_slacks(batch, &roles, &cash_covers, expected_losses);
         let trade_count = (batch.count_trades() + backlog.count_trades()).max(1) as u128;
         let mean_amount = (batch.edges.sum_amounts() + backlog.edges.sum_amounts()) / trade_count;
         Self {
@@ -79,6 +87,7 @@ impl<'a> Context<'a> {
             cash_covers,
             locked_cash_nets: exclusion.cash_nets.clone(),
             has_locked_waiting,
+            expected_cash_slacks,
             batch_age: convert_to_age(batch.batch_id()),
             mean_amount: mean_amount.max(1) as u64,
             is_backlog_small: backlog.count_trades() <= MAX_SMALL_BACKLOG_TRADES,
@@ -138,4 +147,34 @@ impl<'a> Context<'a> {
     pub(super) fn get_priority(&self, item: &Item) -> u128 {
         (u128::from(item.age) << 64) | u128::from(!self.get_value(item))
     }
+}
+
+/// Starts from the new trades with the members that do not stay out. The sellers of short positions
+/// lose `expected_losses`, and all buyers keep that cash in proportion to their purchases.
+fn estimate_cash_slacks(
+    batch: &FrozenBatch,
+    roles: &[Role],
+    cash_covers: &[u64],
+    expected_losses: &[Vec<(MemberId, i128)>],
+) -> Vec<i128> {
+    let members = iter_members(roles.len());
+    let staying_out: Vec<_> =
+        members.clone().filter(|it| roles[it.to_index()] == Role::StaysOut).collect();
+    let mut losses = vec![0; roles.len()];
+    for (member, loss) in
+        expected_losses.iter().flatten().filter(|it| roles[it.0.to_index()] != Role::StaysOut)
+    {
+        losses[member.to_index()] += LOSS_WEIGHT * loss;
+    }
+    let loss_sum = losses.iter().sum::<i128>().unsigned_abs();
+    let loss_fraction =
+        ((loss_sum << FRACTION_BITS) / batch.edges.sum_amounts().max(1)).min(1 << FRACTION_BITS);
+    let slacks = members.zip(cash_covers).zip(losses).map(|((member, cover), loss)| {
+        let totals = batch.edges.get_totals(member);
+        let others = staying_out.iter().filter(|other| **other != member);
+        let barred: i128 = others.map(|other| batch.edges.get_receipt(member, *other)).sum();
+        let kept = (totals.purchases * loss_fraction as i128) >> FRACTION_BITS;
+        i128::from(*cover) + totals.sales - totals.purchases - barred - loss + kept
+    });
+    slacks.collect()
 }

@@ -3,6 +3,8 @@
 //! A few members that lack cash lose about their deficits, which is the least possible. If most members
 //! run short, each drop causes others, and the removal loses far more than a flow would.
 
+use kairn_protocol::MemberId;
+
 use super::{
     Context,
     shard_state::State,
@@ -20,18 +22,36 @@ const MIN_LOSS_DIVISOR: i128 = 400;
 /// and the members that ran short have this part of its sales.
 const MIN_SHORT_SALES_DIVISOR: i128 = 3;
 
-/// The steps on all shards.
-impl Solver<'_, '_> {
-    /// Returns whether the members that have been short of cash have a large part of the sales: the new
-    /// ones, or the waiting ones in a batch without any.
-    pub fn is_shortage_widespread(&self) -> bool {
-        let Context { batch, backlog, roles, .. } = self.context;
-        let edges = if batch.count_trades() > 0 { &batch.edges } else { &backlog.edges };
-        let short_members = iter_members(roles.len())
-            .filter(|it| self.get_lists(get_cash_slot(*it)).has_all_debits);
+/// With fewer new trades than this, the removal always runs first.
+const MIN_EVIDENT_TRADES: usize = 1 << 15;
+
+impl Context<'_> {
+    /// Returns whether the members that `is_short` accepts have a large part of the sales: the new ones,
+    /// or the waiting ones in a batch without any.
+    fn is_widespread(&self, is_short: impl Fn(MemberId) -> bool) -> bool {
+        let edges =
+            if self.batch.count_trades() > 0 { &self.batch.edges } else { &self.backlog.edges };
+        let short_members = iter_members(self.roles.len()).filter(|member| is_short(*member));
         let short_sales: i128 = short_members.map(|member| edges.get_totals(member).sales).sum();
         short_sales > 0
             && (short_sales * MIN_SHORT_SALES_DIVISOR).unsigned_abs() >= edges.sum_amounts()
+    }
+
+    /// Returns whether the shortage is widespread before any drop, and the deficits exceed all the cash
+    /// there is. The removal would then only cascade until it gives up.
+    pub(super) fn is_gridlock_evident(&self, slacks: &[i128]) -> bool {
+        let deficit_sum: i128 = slacks.iter().map(|slack| 0.max(-slack)).sum();
+        self.batch.count_trades() >= MIN_EVIDENT_TRADES
+            && deficit_sum > self.cash_covers.iter().map(|cover| i128::from(*cover)).sum()
+            && self.is_widespread(|member| slacks[member.to_index()] < 0)
+    }
+}
+
+/// The steps on all shards.
+impl Solver<'_, '_> {
+    /// Returns whether the members that have been short of cash have a large part of the sales.
+    pub fn is_shortage_widespread(&self) -> bool {
+        self.context.is_widespread(|member| self.get_lists(get_cash_slot(member)).has_all_debits)
     }
 
     /// `old_slacks` are those of cash before any purchase was dropped.

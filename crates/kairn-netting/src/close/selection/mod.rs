@@ -18,6 +18,7 @@ mod activation;
 mod bulk_removal;
 mod completion;
 mod context;
+
 mod gridlock;
 mod overdue;
 mod removal;
@@ -86,14 +87,18 @@ pub(super) fn select_trades(
     on_step(Step::Securities);
 
     let old_slacks = sum_cash_slacks(context, &solvers);
-    bulk_removal::drop_harmless_purchases(&mut solvers, &old_slacks, parallelism);
+    let is_gridlock = context.is_gridlock_evident(&old_slacks);
+    if !is_gridlock {
+        bulk_removal::drop_harmless_purchases(&mut solvers, &old_slacks, parallelism);
+    }
     let slacks = sum_cash_slacks(context, &solvers);
     let results = parallelism.map(solvers, Solver::into_result);
     let mut solver = join_shards(context, shards, slacks, &results);
-    let is_covered = solver.remove_shortfalls();
+    let is_covered = !is_gridlock && solver.remove_shortfalls();
     let sweep_cursor = solver.load_sweep();
     if is_covered {
         solver.complete_selection();
+        solver.list_resales();
         solver.search_blocked_items(BASE_SEARCH_VISITS);
     }
     on_step(Step::Cash);
@@ -141,6 +146,7 @@ impl Solver<'_, '_> {
         }
         self.remove_shortfalls();
         self.complete_selection();
+
         self.search_blocked_items(BASE_SHARD_SEARCH_VISITS);
         reservations
     }

@@ -8,11 +8,17 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use hashbrown::HashMap;
+use itertools::Itertools;
+use kairn_protocol::MemberId;
+use smallvec::{SmallVec, smallvec};
 
 use super::{
     shard_state::State,
     slots::{ItemId, SlotId},
-    solver::{Solver, convert_to_limit, get_blocker, get_cash_slot, get_credit_slots, get_debit},
+    solver::{
+        Solver, UNLIMITED_SLACK, convert_to_limit, get_blocker, get_cash_slot, get_credit_slots,
+        get_debit,
+    },
 };
 use crate::{
     close::{Blocker, frozen::Item},
@@ -32,7 +38,11 @@ const DROP_VISITS: u64 = 4;
 const MIN_SAMPLE_COUNT: usize = 64;
 const SAMPLE_DEFICIT_MULTIPLE: i128 = 4;
 /// A missing receipt of securities costs several times its value: the buyer drops a whole sale.
-const SECURITIES_DAMAGE_WEIGHT: u128 = 4;
+const SECURITIES_DAMAGE_WEIGHT: u128 = 3;
+/// If the buyer has at most this many sales, the damage depends on the one that it would drop.
+const MAX_LOOKAHEAD_COUNT: usize = 16;
+/// A securities slot with at most this many debits of one age tries every subset of them.
+const MAX_EXACT_COUNT: usize = 8;
 /// Every drop also costs the mean amount divided by this, which favours few, large drops.
 const COUNT_COST_DIVISOR: u64 = 16;
 /// The fractional bits of a score.
@@ -106,6 +116,12 @@ impl Solver<'_, '_> {
             });
         }
         if self.get_slack(slot) >= 0 {
+            return;
+        }
+        if (2..=MAX_EXACT_COUNT).contains(&candidates.len())
+            && !slot.is_cash()
+            && self.drop_cheapest_subset(slot, candidates)
+        {
             return;
         }
         ranks.clear();
@@ -186,44 +202,103 @@ impl Solver<'_, '_> {
         (debit_sum, max_debit)
     }
 
+    /// Drops the subset of `candidates` that ends the shortfall at the least cost, and returns true,
+    /// unless their ages differ.
+    fn drop_cheapest_subset(&mut self, slot: SlotId, candidates: &[ItemId]) -> bool {
+        if !candidates.iter().map(|id| self.get_item(*id).age).all_equal() {
+            return false;
+        }
+        let deficit = (-self.get_slack(slot)).unsigned_abs();
+        // By subset: the sums of the debits and of the costs.
+        let mut sums: SmallVec<[(u128, u128); 64]> = smallvec![(0, 0)];
+        for &id in candidates {
+            let item = self.get_item(id);
+            let (debit, cost) = (u128::from(item.quantity), self.estimate_cost(slot, id, item));
+            for subset in 0..sums.len() {
+                sums.push((sums[subset].0 + debit, sums[subset].1 + cost));
+            }
+        }
+        let sufficient = sums.iter().enumerate().filter(|(_, sums)| sums.0 >= deficit);
+        let (subset, _) = sufficient
+            .min_by_key(|(_, sums)| sums.1)
+            .expect("a short slot has a debit that is not locked");
+        self.visits += (candidates.len() + sums.len() / 32) as u64;
+        for (_, id) in candidates.iter().enumerate().filter(|(index, _)| subset & (1 << index) != 0)
+        {
+            self.drop_item(*id, State::Blocked(Blocker::Securities));
+        }
+        true
+    }
+
     #[inline]
     fn rank_debit(&self, slot: SlotId, candidates: &[ItemId], index: usize) -> Rank {
         let (id, item) = (candidates[index], self.get_item(candidates[index]));
         let relief = convert_to_limit(-self.get_slack(slot)).min(get_debit(slot, item));
-        let cash_damage = self.get_uncovered(get_cash_slot(item.seller), item.amount);
-        let cost = self.estimate_own_cost(id, item) + u128::from(cash_damage);
-        let (wait, score) = if slot.is_cash() {
-            (0, compute_score(cost, self.context.get_weight(item), relief))
-        } else {
-            // A buyer that is short of cash would have had to drop some other purchase.
-            let buyer_relief =
-                convert_to_limit(-self.get_slack(get_cash_slot(item.buyer))).min(item.amount);
-            (
-                self.context.get_wait(item.age),
-                compute_score(cost - u128::from(buyer_relief / 2), 1, relief),
-            )
+        let (wait, weight) = match slot.is_cash() {
+            true => (0, self.context.get_weight(item)),
+            false => (self.context.get_wait(item.age), 1),
         };
+        let score = compute_score(self.estimate_cost(slot, id, item), weight, relief);
         (u128::from(wait) << 96) | (u128::from(score) << 32) | u128::from(!(index as u32))
     }
 
-    /// Returns the part of `size` that the slack of `slot` does not absorb.
+    /// Estimates the value that is lost if the short slot `slot` drops `item`.
     #[inline]
-    fn get_uncovered(&self, slot: SlotId, size: u64) -> u64 {
-        size.saturating_sub(convert_to_limit(self.get_slack(slot)))
+    fn estimate_cost(&self, slot: SlotId, id: ItemId, item: &Item) -> u128 {
+        let cash_damage = get_uncovered(self.estimate_cash_slack(item.seller), item.amount);
+        // A buyer that is short of cash would have had to drop some other purchase.
+        let buyer_deficit = if slot.is_cash() { 0 } else { -self.estimate_cash_slack(item.buyer) };
+        let buyer_relief = convert_to_limit(buyer_deficit).min(item.amount);
+        self.estimate_own_cost(id, item) + u128::from(cash_damage)
+            - u128::from(buyer_relief - buyer_relief / 8)
+    }
+
+    /// A single shard acts as if the other shards changed nothing.
+    #[inline]
+    fn estimate_cash_slack(&self, member: MemberId) -> i128 {
+        let slack = self.get_slack(get_cash_slot(member));
+        if self.is_cash_limited {
+            slack
+        } else {
+            slack - UNLIMITED_SLACK + self.context.expected_cash_slacks[member.to_index()]
+        }
     }
 
     /// Estimates the value that dropping `item` loses, apart from the damage to the seller's cash.
     #[inline]
     pub fn estimate_own_cost(&self, id: ItemId, item: &Item) -> u128 {
         let value = u128::from(self.context.get_value(item));
-        let securities_damage =
-            match self.get_uncovered(get_credit_slots(id, item)[1], item.quantity) {
-                0 => 0,
-                quantity => value * u128::from(quantity) / u128::from(item.quantity),
-            };
-        let count_cost = u128::from(self.context.mean_amount / COUNT_COST_DIVISOR + 1);
-        value + SECURITIES_DAMAGE_WEIGHT * securities_damage + count_cost
+        let slot = get_credit_slots(id, item)[1];
+        let securities_damage = match get_uncovered(self.get_slack(slot), item.quantity) {
+            0 => 0,
+            quantity => {
+                let missing_value = value * u128::from(quantity) / u128::from(item.quantity);
+                match self.find_cheapest_sale(slot, quantity) {
+                    Some(sale_value) => {
+                        SECURITIES_DAMAGE_WEIGHT * (u128::from(sale_value) + missing_value) / 2
+                    }
+                    None => SECURITIES_DAMAGE_WEIGHT * missing_value,
+                }
+            }
+        };
+        value + securities_damage + u128::from(self.context.mean_amount / COUNT_COST_DIVISOR + 1)
     }
+
+    /// Returns the least value of a sale of at least `quantity` that `slot` could drop, if it has few sales.
+    fn find_cheapest_sale(&self, slot: SlotId, quantity: u64) -> Option<u64> {
+        if self.count_debits(slot) > MAX_LOOKAHEAD_COUNT {
+            return None;
+        }
+        let sales = self.iter_debit_items(slot).filter(|id| self.get_state(*id) == State::Selected);
+        let sales = sales.map(|id| self.get_item(id)).filter(|item| item.quantity >= quantity);
+        sales.map(|item| self.context.get_value(item)).min()
+    }
+}
+
+/// Returns the part of `size` that `slack` does not absorb.
+#[inline]
+pub(super) fn get_uncovered(slack: i128, size: u64) -> u64 {
+    size.saturating_sub(convert_to_limit(slack))
 }
 
 /// Returns the weighted cost per unit of `relief`, which is the part of a deficit that a drop removes.

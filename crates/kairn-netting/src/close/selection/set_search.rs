@@ -9,7 +9,7 @@ use hashbrown::HashMap;
 use super::{
     shard_state::State,
     slots::{ItemId, SlotId},
-    solver::{QueuedTrade, Solver, get_debit_slot},
+    solver::{QueuedTrade, Solver, get_credit_slots, get_debit_slot},
 };
 use crate::close::{
     Blocker, SHARD_COUNT,
@@ -72,6 +72,29 @@ impl Solver<'_, '_> {
                     && self.select_set(&mut search, id, limit) == SearchResult::LimitReached
             });
         }
+    }
+
+    /// On all shards: adds to the seeds the blocked sales of what the purchases that wait for cash would
+    /// deliver. An older sale may have displaced a resale that would pay for the purchase.
+    pub fn list_resales(&mut self) {
+        let purchases = self
+            .blocked_items
+            .iter()
+            .filter(|id| self.get_state(**id) == State::Blocked(Blocker::Cash));
+        let mut slots: Vec<_> =
+            purchases.map(|id| get_credit_slots(*id, self.get_item(*id))[1]).collect();
+        slots.sort_unstable();
+        let resales = slots.chunk_by(|left, right| left == right).flat_map(|same_slot| {
+            let lists = self.get_lists(same_slot[0]);
+            lists
+                .blocked
+                .iter()
+                .chain(lists.sorted.iter().rev())
+                .take(2 * same_slot.len())
+                .map(|it| it.id)
+        });
+        let resales: Vec<_> = resales.collect();
+        self.blocked_items.extend(resales);
     }
 
     /// Returns whether `id` is blocked, and some blocked trade would credit its blocker.

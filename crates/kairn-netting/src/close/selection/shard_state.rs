@@ -2,9 +2,12 @@
 
 use hashbrown::HashMap;
 use itertools::Itertools;
-use kairn_protocol::{AssetId, MemberId, prefetch_line};
+use kairn_protocol::{AssetId, MemberId, limits::MAX_AMOUNT, prefetch_line};
 
-use super::slots::{Slot, SlotTable};
+use super::{
+    slots::{Slot, SlotTable},
+    solver::convert_to_limit,
+};
 use crate::{
     Cover,
     close::{
@@ -190,6 +193,17 @@ impl<'a> ShardState<'a> {
         self.added_keys.push(key);
         self.added_slots.insert(key, slot);
         slot
+    }
+
+    /// Returns the seller of each short frozen position, and about the cash that it will not receive.
+    pub fn iter_expected_losses(&self) -> impl Iterator<Item = (MemberId, i128)> {
+        let short_slots = (0..).zip(&self.table.slots).filter(|(_, slot)| slot.slack < 0);
+        short_slots.filter_map(|(index, slot)| {
+            let sale = self.get_item(self.frozen.get_sales(index).next()?);
+            let missing = u128::from(convert_to_limit(-slot.slack).min(MAX_AMOUNT));
+            let loss = (missing * u128::from(sale.amount)).checked_div(sale.quantity.into())?;
+            Some((sale.seller, loss.min(MAX_AMOUNT.into()) as i128))
+        })
     }
 
     /// Makes room for loading `count` trades.

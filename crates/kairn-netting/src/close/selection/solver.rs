@@ -15,6 +15,8 @@ use crate::close::{
     frozen::Item,
 };
 
+/// A scan of a queue prefetches the trade this many entries ahead.
+pub(super) const PREFETCH_DISTANCE: usize = 6;
 /// The slack of cash while a shard is resolved alone. No sum of amounts comes near it.
 pub(super) const UNLIMITED_SLACK: i128 = 1 << 120;
 
@@ -362,11 +364,11 @@ impl<'s, 'a> Solver<'s, 'a> {
             return Some(QueuedTrade { shard: entry.tag.into(), store_index: entry.index });
         }
         let shard = self.get_shard(slot.shard);
-        let entry = shard
-            .waiting
-            .get_book(shard.get_key(slot.index).book)?
-            .sales
-            .find_next(cursor, max_class)?;
+        let queue = &shard.waiting.get_book(shard.get_key(slot.index).book)?.sales;
+        let entry = queue.find_next(cursor, max_class)?;
+        if let Some(later) = queue.peek_entry(cursor, PREFETCH_DISTANCE) {
+            shard.waiting.prefetch_trade(later.index);
+        }
         Some(QueuedTrade { shard: slot.shard, store_index: entry.index })
     }
 
