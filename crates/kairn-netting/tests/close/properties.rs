@@ -68,7 +68,7 @@ fn restore_batch(
 #[test]
 fn every_close_keeps_the_rules_and_finishes() {
     let (mut rolled_count, mut settled_late_count, mut overdue_count) = (0, 0, 0);
-    for seed in list_seeds(160) {
+    for seed in list_seeds(200) {
         let mut traffic = Traffic::new(seed);
         let mut network = create_network(seed, &traffic);
         for batch in 0..16 {

@@ -155,9 +155,7 @@ impl Solver<'_, '_> {
         self.select_sets(
             base_visit_count + SEARCH_VISITS_PER_ITEM * self.blocked_items.len() as u64,
         );
-        if !self.dirty_slots.is_empty() {
-            self.complete_selection();
-        }
+        self.complete_selection();
     }
 
     fn into_result(mut self) -> ShardResult {

@@ -268,8 +268,10 @@ impl<'s, 'a> Solver<'s, 'a> {
     #[inline]
     pub fn mark_dirty(&mut self, id: SlotId) {
         let slot = self.get_slot_mut(id);
-        if slot.may_block() && !std::mem::replace(&mut slot.is_dirty, true) {
-            self.dirty_slots.push_back(id);
+        if slot.may_block() {
+            if !std::mem::replace(&mut slot.is_dirty, true) {
+                self.dirty_slots.push_back(id);
+            }
             self.mark_contested(id);
         }
     }
