@@ -66,7 +66,7 @@ The whole close took 319 to 633 ms of wall time on two reserved cores (seed 102,
 had 182 to 353 of that, with gathering its input and the completion after it, and the removal before it had 89 to 193. Both are mostly serial. On loaded cores, the close took
 0.6 to 1.7 s with 1,000 members, and 4.5 to 9.2 s with 4 million trades.
 
-**Small problems.** Of 1,000 with up to 11 trades, 968 results equal the exact optimum, and the mean is 98.6% of it.
+**Small problems.** Of 1,000 with up to 11 trades, 970 results equal the exact optimum, and the mean is 98.6% of it.
 
 **No cash at all.** All nine batches of 320 members on seeds 101 to 103 settled 76 to 82%, in at most 338 ms, where the prototype settles nothing. It is not
 guaranteed: one member without an exact subset loses the batch. That happened in the two tuning batches of 1,000 members with tight or short securities.
