@@ -15,12 +15,12 @@ mod member_keyring;
 mod memory;
 mod metadata;
 mod network_config;
+mod pacer;
 mod pair_key;
 mod priority;
 mod resolver;
 mod server;
 mod settlement;
-mod tick;
 mod tls;
 mod tls_connector;
 
@@ -34,12 +34,12 @@ pub use key_rotation::RotationFiles;
 pub use member_keyring::{MemberKeyring, PageOpener};
 pub use memory::{MemoryListener, MemoryNetwork};
 pub use network_config::{NetworkConfig, validate_address};
+pub use pacer::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 pub use pair_key::{CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SealContext, SubscriptionGrant};
 pub use priority::Prioritization;
 pub use resolver::resolve_address;
 pub use server::{Caller, Listener, bind_tcp_listener, serve, serve_with_reserve};
 pub use settlement::*;
-pub use tick::{Tick, TickHint};
 pub use tls_connector::TlsConnector;
 
 type HttpRequest = http::Request<tonic::body::Body>;

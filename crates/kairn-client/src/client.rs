@@ -213,11 +213,6 @@ impl Client {
         self.get_submit_server()?.to_replica()
     }
 
-    /// Returns when to sign trade groups so that they wait at no later hop, if a gateway has said so.
-    pub fn get_group_tick(&self) -> Option<kairn_api::Tick> {
-        self.shared.submitter.get()?.get_tick()
-    }
-
     /// Returns why the unanswered commands wait, unless they only wait for their turn.
     pub fn get_submit_delay(&self) -> Option<SubmitDelay> {
         self.shared.submitter.get()?.get_delay()

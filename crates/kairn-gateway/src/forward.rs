@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_api::Tick;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
 use crate::{BundledCommand, Intake, intake::Resend};
 
@@ -13,12 +12,7 @@ pub const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The way to one leader.
 pub trait BundleSink: Send {
-    /// Returns the times at which bundles leave. With `None`, a first command leaves at once.
-    fn get_tick(&self) -> Option<Tick> {
-        None
-    }
-
-    /// Returns the least time until the next bundle, or `None` if the way is broken.
+    /// Returns the least time between two bundles while one is unanswered, or `None` if the way is broken.
     fn send_bundle(
         &mut self,
         commands: Vec<BundledCommand>,
@@ -36,24 +30,11 @@ pub async fn forward_commands(
 ) {
     intake.resend_commands(Resend::All);
     let send = async {
-        let mut has_more = true;
         loop {
-            intake.wait_for_unsent().await;
-            if !has_more && let Some(tick) = sink.get_tick() {
-                sleep_until(tick.find_next(Instant::now())).await;
-            }
-            let commands;
-            (commands, has_more) = intake.take_bundle();
-            if commands.is_empty() {
-                continue;
-            }
-            let start = Instant::now();
+            let commands = intake.wait_for_bundle().await;
             let Some(interval) = sink.send_bundle(commands).await else { return };
-            if has_more || interval.is_zero() {
-                tokio::task::yield_now().await;
-            } else {
-                sleep_until(start + interval).await;
-            }
+            intake.set_bundle_interval(interval);
+            tokio::task::yield_now().await;
         }
     };
     let resend = async {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kairn_api::{SubscriptionGrant, TickHint};
+use kairn_api::SubscriptionGrant;
 use kairn_protocol::{
     Digest, GatewayInfo, HistoryEpochId, LogIndex, PublicKey, ReplicaInfo, StreamId,
 };
@@ -53,8 +53,10 @@ pub struct ReplicaState {
     /// The last `source_token` that the replica has received.
     pub source_token: u64,
     pub conditions: IntakeConditions,
-    /// When to send bundles.
-    pub tick: TickHint,
+    /// The least time between two bundles to this replica while it leads.
+    pub bundle_interval_us: u32,
+    /// A gateway of release 0.6.0 reads this as the phase of the interval.
+    pub obsolete_phase_us: u32,
     /// The recent mean time from the preparation of an entry until its events are written.
     pub apply_latency: Duration,
     /// The rate from which this gateway sends its bundles to the followers too.

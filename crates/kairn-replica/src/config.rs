@@ -37,18 +37,11 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two messages with commands from a follower.
-    pub forward_interval_ms: u64,
-    /// The least time between two log entries with commands, unless an entry is full.
-    pub proposal_interval_ms: u64,
     /// A follower that forwards at least this many bytes a second also sends them to the other
     /// followers, which relieves the leader's network. Below it, the further packets would cost more
     /// than they gain. See `journal/dissemination.md`.
     /// The gateways broadcast from the same total rate.
     pub broadcast_bytes_per_second: u64,
-    /// While the network has gateways, the common period of groups, bundles and entries. A shorter one
-    /// lowers the latency, and costs the leader more packets. See `journal/gateways.md`.
-    pub tick_interval_ms: u64,
     /// One member's quota of command bytes per second, for each core of the replica.
     pub member_bytes_per_second_per_core: u64,
     /// The bytes of old history per second that all clients together may read while trades arrive, for
@@ -70,14 +63,18 @@ pub struct Tuning {
     pub min_prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
+    /// This and the next two have no effect. They are read so that the files of release 0.6.0 load.
+    #[serde(rename = "forward_interval_ms", skip_serializing)]
+    pub obsolete_forward_interval_ms: u64,
+    #[serde(rename = "proposal_interval_ms", skip_serializing)]
+    pub obsolete_proposal_interval_ms: u64,
+    #[serde(rename = "tick_interval_ms", skip_serializing)]
+    pub obsolete_tick_interval_ms: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            forward_interval_ms: 2,
-            proposal_interval_ms: 4,
-            tick_interval_ms: 12,
             broadcast_bytes_per_second: 768 << 10,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
@@ -88,6 +85,9 @@ impl Default for Tuning {
             scrub_bytes_per_second: 4 << 20,
             min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
+            obsolete_forward_interval_ms: 0,
+            obsolete_proposal_interval_ms: 0,
+            obsolete_tick_interval_ms: 0,
         }
     }
 }
@@ -146,9 +146,6 @@ impl Validate for ReplicaConfig {
         let (tuning, consensus) = (&self.tuning, &self.consensus);
         let ranges = [
             ("id", self.id, 1..=u64::MAX),
-            ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
-            ("tuning.tick_interval_ms", tuning.tick_interval_ms, 2..=100),
-            ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
             (
                 "tuning.member_bytes_per_second_per_core",
                 tuning.member_bytes_per_second_per_core,

@@ -20,7 +20,6 @@ use std::{
 };
 
 use futures::FutureExt;
-use kairn_api::Tick;
 use kairn_protocol::{Outcome, Refusal, SignedCommand, limits::MAX_COMMAND_BYTES};
 use parking_lot::Mutex;
 pub use pending::SubmitDelay;
@@ -64,8 +63,6 @@ struct SharedState {
     recent_bytes: usize,
     /// Whether large trade groups are spread over several gateways, and may overtake each other.
     is_striping: bool,
-    /// That of the best open server.
-    tick: Option<Tick>,
     /// Makes the [`Submitter`] start its hedge timer.
     oldest_command_sent: Arc<Notify>,
 }
@@ -116,10 +113,6 @@ impl SubmitterHandle {
 
     pub fn get_active_server(&self) -> Option<ServerId> {
         self.state.lock().open_servers.first().map(|server| server.id)
-    }
-
-    pub fn get_tick(&self) -> Option<Tick> {
-        self.state.lock().tick
     }
 
     pub fn get_delay(&self) -> Option<SubmitDelay> {

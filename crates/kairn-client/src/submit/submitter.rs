@@ -2,10 +2,7 @@
 
 use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
-use kairn_api::{
-    Tick, TickHint,
-    proto::{Reply, SubmitResponse},
-};
+use kairn_api::proto::Reply;
 use kairn_protocol::{Outcome, Refusal, decode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
@@ -79,7 +76,6 @@ impl Submitter {
                 _ = ticks.tick() => self.handle_tick(),
                 (index, has_changed, result) = response => {
                     let server = self.streams[index].server.id;
-                    let result = result.inspect(|it| self.refine_group_tick(server, it));
                     let result = result.and_then(|it| self.handle_replies(server, it.replies));
                     if let Err(status) = &result {
                         self.close_stream(index, status);
@@ -154,15 +150,6 @@ impl Submitter {
         }
         let random = self.servers.environment.generate_u64();
         self.arrange_streams(random.is_multiple_of(MEAN_OPENING_TICKS));
-    }
-
-    fn refine_group_tick(&self, server: ServerId, response: &SubmitResponse) {
-        let mut state = self.state.lock();
-        if state.open_servers.first().is_some_and(|best| best.id == server) {
-            let hint =
-                TickHint { period_us: response.tick_period_us, delay_us: response.tick_delay_us };
-            state.tick = Tick::refine_estimate(state.tick, hint, Instant::now());
-        }
     }
 
     /// Returns an error if the server should be left.

@@ -143,8 +143,6 @@ impl Settlement for ScriptedReplica {
                 SubmitResponse {
                     replies,
                     topology_hash: 0,
-                    tick_delay_us: 0,
-                    tick_period_us: 0,
                     is_leader_unreachable: state.reports_unreachable_leader
                         && state.busy_replicas.contains(&replica.id),
                     is_busy: state.leader == Some(replica.id)

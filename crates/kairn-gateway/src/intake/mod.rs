@@ -5,7 +5,9 @@ mod quota;
 mod summary;
 mod window;
 
-use kairn_api::{CommandId, proto};
+use std::time::Duration;
+
+use kairn_api::{CommandId, must_wake_sender, proto, wait_for_wake};
 use kairn_http::{Hop, HopStats};
 use kairn_protocol::{Outcome, Principal, Refusal, SignedCommand, encode};
 use parking_lot::Mutex;
@@ -66,7 +68,8 @@ pub(crate) type ReplySender = mpsc::UnboundedSender<Reply>;
 #[derive(Default)]
 pub struct Intake {
     window: Mutex<Window>,
-    has_unsent: Notify,
+    /// Signals that a bundle is due before [`Self::wait_for_bundle`] would look by itself.
+    is_bundle_due: Notify,
     pub metrics: Mutex<ReplyMetrics>,
 }
 
@@ -83,15 +86,27 @@ impl Intake {
         if let Some(refusal) = find_date_refusal(&command.command, known_time_ms, max_time_ms) {
             return Err(refusal);
         }
-        self.window.lock().insert_command(command, id, conditions, stream, Instant::now())?;
-        self.has_unsent.notify_one();
-        Ok(())
+        self.update_window(|window, now| {
+            window.insert_command(command, id, conditions, stream, now)
+        })
+    }
+
+    /// Applies `update`, and wakes the sender of bundles if it has to act.
+    fn update_window<T>(&self, update: impl FnOnce(&mut Window, Instant) -> T) -> T {
+        let (window, now) = (&mut *self.window.lock(), Instant::now());
+        let result = update(window, now);
+        if window
+            .find_bundle_time(now)
+            .is_some_and(|time| must_wake_sender(window.wake_time, time, now))
+        {
+            self.is_bundle_due.notify_one();
+        }
+        result
     }
 
     /// Sends a replica's own command to the leader once, unless another replaces it first.
     pub fn send_unanswered(&self, command: SignedCommand) {
-        self.window.lock().own_command = Some(command);
-        self.has_unsent.notify_one();
+        self.update_window(|window, _| window.own_command = Some(command));
     }
 
     /// Passes replies to the streams that wait for them. `build_reply` runs only for those.
@@ -100,14 +115,15 @@ impl Intake {
         replies: impl IntoIterator<Item = (WaiterKey, T)>,
         build_reply: impl Fn(u64, T) -> Reply,
     ) {
-        let (mut window, now) = (self.window.lock(), Instant::now());
-        let mut is_awaited = false;
-        for (key, item) in replies {
-            is_awaited |= window.answer_command(&key, || build_reply(key.sequence, item), now);
-        }
-        if is_awaited {
-            window.hop_stats.count_message(Hop::GatewayRoundTrip);
-        }
+        self.update_window(|window, now| {
+            let mut is_awaited = false;
+            for (key, item) in replies {
+                is_awaited |= window.answer_command(&key, || build_reply(key.sequence, item), now);
+            }
+            if is_awaited {
+                window.hop_stats.count_message(Hop::GatewayRoundTrip);
+            }
+        })
     }
 
     pub fn get_hop_stats(&self) -> HopStats {
@@ -119,19 +135,29 @@ impl Intake {
         self.window.lock().get_waiting_bytes()
     }
 
-    pub(crate) async fn wait_for_unsent(&self) {
-        while !self.window.lock().has_unsent() {
-            self.has_unsent.notified().await;
+    /// Returns the commands of the next bundle once it is due. It is cancel-safe.
+    pub(crate) async fn wait_for_bundle(&self) -> Vec<BundledCommand> {
+        loop {
+            let wake_time = {
+                let (window, now) = (&mut *self.window.lock(), Instant::now());
+                while window.find_bundle_time(now) == Some(now) {
+                    let commands = window.take_bundle(now);
+                    if !commands.is_empty() {
+                        return commands;
+                    }
+                }
+                window.wake_time = window.find_bundle_time(now);
+                window.wake_time
+            };
+            wait_for_wake(&self.is_bundle_due, wake_time).await;
         }
     }
 
-    /// Returns the commands of the next bundle, and whether more are unsent.
-    pub(crate) fn take_bundle(&self) -> (Vec<BundledCommand>, bool) {
-        self.window.lock().take_bundle(Instant::now())
+    pub(crate) fn set_bundle_interval(&self, interval: Duration) {
+        self.window.lock().set_bundle_interval(interval);
     }
 
     pub(crate) fn resend_commands(&self, selection: Resend) {
-        self.window.lock().resend_commands(selection, Instant::now());
-        self.has_unsent.notify_one();
+        self.update_window(|window, now| window.resend_commands(selection, now));
     }
 }

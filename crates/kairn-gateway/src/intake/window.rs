@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kairn_api::CommandId;
+use kairn_api::{Backlog, CommandId, Pacer, PacerLimits};
 use kairn_http::{Hop, HopStats};
 use kairn_protocol::{Principal, Refusal, SignedCommand};
 use tokio::time::Instant;
@@ -23,6 +23,10 @@ const MAX_WAITING_BYTES: usize = 2 * SHARED_BYTES;
 const BUNDLE_BYTES: usize = 512 << 10;
 /// What one signer may put into a bundle before the next signer's turn.
 const TURN_BYTES: usize = 32 << 10;
+
+/// The longest time between two bundles while commands wait.
+const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
+const BUNDLE_BACKOFF_PERCENT: u32 = 100;
 
 /// Returns what `command` counts for in quotas. Verifying its signature costs about as much as
 /// applying 1 KiB of trades.
@@ -46,6 +50,11 @@ pub(super) struct Window {
     classes: [Class; 2],
     pub own_command: Option<SignedCommand>,
     pub hop_stats: HopStats,
+    pacer: Pacer,
+    /// The cost of the commands since the last bundle, or `BUNDLE_BYTES` if that left some behind.
+    unsent_bytes: usize,
+    /// When the sender of bundles looks next by itself.
+    pub wake_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -127,6 +136,7 @@ impl Window {
             return Err(Refusal::Overloaded);
         }
         class.waiting_bytes += cost_bytes;
+        self.unsent_bytes += cost_bytes;
         class.active_lane_count += usize::from(lane.waiters.is_empty());
         class.turns.extend(lane.unsent.is_empty().then_some(key.signer));
         lane.unsent.push_back(key);
@@ -155,6 +165,7 @@ impl Window {
         lane.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
         class.max_waits[0] = class.max_waits[0].max(now - waiter.arrived_at);
         if let Some(sent_at) = waiter.sent_at {
+            self.pacer.record_answer(sent_at, now);
             self.hop_stats.record_duration(Hop::GatewayQueue, sent_at - waiter.arrived_at, 1);
             self.hop_stats.record_duration(Hop::GatewayRoundTrip, now - sent_at, 1);
         }
@@ -164,8 +175,29 @@ impl Window {
         true
     }
 
-    /// Returns the commands of the next bundle, and whether more are unsent.
-    pub fn take_bundle(&mut self, now: Instant) -> (Vec<BundledCommand>, bool) {
+    pub fn set_bundle_interval(&mut self, interval: Duration) {
+        self.pacer.limits = PacerLimits {
+            idle_interval: Duration::ZERO,
+            busy_interval: interval.min(MAX_BUNDLE_INTERVAL),
+            max_interval: MAX_BUNDLE_INTERVAL,
+            backoff_percent: BUNDLE_BACKOFF_PERCENT,
+        };
+    }
+
+    /// Returns when the next bundle is due, from `now` on, if a command is unsent.
+    pub fn find_bundle_time(&self, now: Instant) -> Option<Instant> {
+        let backlog = if self.unsent_bytes >= BUNDLE_BYTES {
+            Backlog::Full
+        } else if self.classes[0].turns.is_empty() {
+            Backlog::Trades
+        } else {
+            Backlog::Control
+        };
+        self.has_unsent().then(|| self.pacer.find_send_time(backlog, now))
+    }
+
+    /// Returns the commands of the next bundle. There are none if all have been answered meanwhile.
+    pub fn take_bundle(&mut self, now: Instant) -> Vec<BundledCommand> {
         let mut commands = Vec::from_iter(self.own_command.take().map(BundledCommand::from));
         let mut byte_count = 0;
         for Class { lanes, turns, .. } in &mut self.classes {
@@ -184,16 +216,22 @@ impl Window {
         }
         if byte_count > 0 {
             self.hop_stats.count_message(Hop::GatewayQueue);
+            self.pacer.record_send(now);
         }
-        (commands, self.has_unsent())
+        self.unsent_bytes = if self.has_unsent() { BUNDLE_BYTES } else { 0 };
+        commands
     }
 
-    pub fn has_unsent(&self) -> bool {
+    fn has_unsent(&self) -> bool {
         self.own_command.is_some() || self.classes.iter().any(|class| !class.turns.is_empty())
     }
 
     /// Queues the selected commands again, and forgets those for which no stream waits.
     pub fn resend_commands(&mut self, selection: Resend, now: Instant) {
+        if selection == Resend::All {
+            // The route has changed, and with it the round trip.
+            self.pacer = Pacer::new(self.pacer.limits);
+        }
         for class in &mut self.classes {
             let mut abandoned = Vec::new();
             let timeout = RESEND_TIMEOUT + class.max_waits.into_iter().max().unwrap_or_default();
@@ -269,7 +307,7 @@ mod tests {
         }
 
         fn take_sequences(&mut self) -> Vec<u64> {
-            self.window.take_bundle(self.now).0.iter().map(|it| it.command.sequence).collect()
+            self.window.take_bundle(self.now).iter().map(|it| it.command.sequence).collect()
         }
 
         fn answer_command(&mut self, key: WaiterKey) {

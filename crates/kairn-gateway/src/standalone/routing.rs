@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kairn_api::Tick;
 use kairn_protocol::ReplicaId;
 use tokio::time::Instant;
 
@@ -43,18 +42,11 @@ pub(super) struct Routing {
     last_route_time: Option<Instant>,
     /// Those of the latest source.
     pub conditions: IntakeConditions,
-    /// When to send bundles, by the messages of the leader.
-    pub tick: Option<Tick>,
 }
 
 impl Routing {
     pub fn set_state(&mut self, replica: ReplicaId, state: ReplicaState) {
-        let previous = self.states.insert(replica, state);
-        if self.find_leader().is_some_and(|(_, leader)| leader == replica) {
-            let is_same_term = previous.is_some_and(|it| it.leader_term == state.leader_term);
-            let estimate = self.tick.filter(|_| is_same_term);
-            self.tick = Tick::refine_estimate(estimate, state.tick, Instant::now());
-        }
+        self.states.insert(replica, state);
     }
 
     pub fn remove_state(&mut self, replica: ReplicaId) {

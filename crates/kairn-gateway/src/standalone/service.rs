@@ -1,15 +1,12 @@
 //! The gRPC service for members.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use kairn_api::{Caller, proto};
 use kairn_protocol::{MemberId, NetworkId, Principal, PublicKey, StreamId, decode};
-use tokio::{
-    sync::{mpsc, watch},
-    time::Instant,
-};
+use tokio::sync::{mpsc, watch};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{Gateway, feed::SubscriberId};
@@ -18,9 +15,6 @@ use crate::{
     link::{MAX_MEMBER_SUBSCRIPTIONS, Subscription},
     open_submit_stream,
 };
-
-/// A round trip to a member, its signature and the sync of its outbox.
-const GROUP_LEAD_TIME: Duration = Duration::from_millis(6);
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -114,16 +108,12 @@ impl Submitter for MemberCall {
     }
 
     fn create_heartbeat(&self) -> proto::SubmitResponse {
-        let tick = self.gateway.upstream.lock().routing.tick;
-        let tick = tick.map(|it| it.to_hint(Instant::now(), GROUP_LEAD_TIME)).unwrap_or_default();
         let directory = self.gateway.directory.borrow();
         let is_draining = directory.own_entry.as_ref().is_none_or(|(_, info)| info.is_draining);
         proto::SubmitResponse {
             replies: Vec::new(),
             is_busy: is_draining || self.gateway.stopping.is_cancelled(),
             topology_hash: directory.topology_hash,
-            tick_delay_us: tick.delay_us,
-            tick_period_us: tick.period_us,
             is_leader_unreachable: false,
         }
     }

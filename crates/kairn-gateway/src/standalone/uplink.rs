@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kairn_api::Tick;
 use kairn_protocol::ReplicaId;
 use tokio::sync::mpsc;
 
@@ -45,10 +44,6 @@ struct Uplink<'a> {
 }
 
 impl BundleSink for Uplink<'_> {
-    fn get_tick(&self) -> Option<Tick> {
-        self.gateway.upstream.lock().routing.tick
-    }
-
     async fn send_bundle(&mut self, commands: Vec<BundledCommand>) -> Option<Duration> {
         #[cfg(feature = "misbehavior")]
         let mut commands = commands;
@@ -64,6 +59,6 @@ impl BundleSink for Uplink<'_> {
             }
         }
         permit.send(Body::Proposal(bundle));
-        Some(Duration::ZERO)
+        Some(Duration::from_micros(leader.bundle_interval_us.into()))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use kairn_api::must_wake_sender;
 use kairn_client::{Client, SubmitDelay};
 use kairn_protocol::{BatchId, Refusal, TradeDate, TradeKey, encode, limits::MAX_GROUP_TRADES};
 use kairn_storage::Log;
@@ -107,9 +108,9 @@ impl Outbox {
     pub fn update<T>(&self, update: impl FnOnce(&mut OutboxState) -> T) -> T {
         let Shared { state, wake_time } = &mut *self.shared.lock();
         let result = update(state);
-        let is_earlier = |deadline| wake_time.is_none_or(|time| deadline < time);
+        let must_wake = |deadline| must_wake_sender(*wake_time, deadline, Instant::now());
         if !state.effects.is_empty()
-            || state.get_group_deadline().is_some_and(is_earlier)
+            || state.get_group_deadline().is_some_and(must_wake)
             || state.find_due_lane().is_some()
         {
             self.work_available.notify_one();

@@ -106,13 +106,7 @@ async fn run_attempt(
             }
             context.outbox.update(|state| state.handle_invalid_sequence(sequence, &identity));
         }
-        outcome => {
-            let group_tick = context.client.get_group_tick();
-            context.outbox.update(|state| {
-                state.group_tick = group_tick;
-                state.complete_command(sequence, &outcome, false)
-            })
-        }
+        outcome => context.outbox.update(|state| state.complete_command(sequence, &outcome, false)),
     }
     Ok(())
 }

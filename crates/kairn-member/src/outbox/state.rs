@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kairn_api::{Backlog, Pacer};
 use kairn_http::{Hop, HopStats};
 use kairn_protocol::{
     BatchId, Identity, Instruction, LogIndex, MemberId, NodeEpoch, Outcome, Receipt,
@@ -27,8 +28,8 @@ use super::{
     record::{Record, RecordBuffer, StoredCommand},
     unanswered::UnansweredRows,
     window::{
-        OpenCommands, Sequences, count_unanswered_trades, displace_groups,
-        get_partial_group_deadline, has_room_for_group, resume_groups,
+        GROUP_PACING, OpenCommands, Sequences, count_unanswered_trades, displace_groups,
+        has_room_for_group, resume_groups,
     },
 };
 use crate::{
@@ -66,8 +67,7 @@ pub(crate) struct OutboxState {
     /// The unsettled batches for which a manual authorisation of this process has applied.
     manual_batches: BTreeSet<BatchId>,
     pub(super) windows: RateWindows,
-    last_group_time: Option<Instant>,
-    pub(super) group_tick: Option<kairn_api::Tick>,
+    pacer: Pacer,
     pub hop_stats: HopStats,
     pub(super) sequences: Sequences,
     pub(super) applied_sequence: u64,
@@ -110,8 +110,7 @@ impl OutboxState {
             unanswered: UnansweredRows::default(),
             manual_batches: BTreeSet::new(),
             windows: RateWindows::default(),
-            last_group_time: None,
-            group_tick: None,
+            pacer: Pacer::new(GROUP_PACING),
             hop_stats: HopStats::default(),
             sequences: Sequences::new(next_sequence),
             applied_sequence: 0,
@@ -180,8 +179,11 @@ impl OutboxState {
     /// Returns whether a further group may be sent.
     pub(super) fn has_room(&self, is_partial: bool) -> bool {
         let unanswered_count = count_unanswered_trades(&self.open);
-        has_room_for_group(&self.open, &self.sequences, is_partial)
-            && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count())
+        has_room_for_group(
+            &self.open,
+            &self.sequences,
+            is_partial.then(|| self.pacer.compute_window()),
+        ) && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count())
             && self.can_sign_groups()
             && !self.is_limited_by_fences()
     }
@@ -195,10 +197,8 @@ impl OutboxState {
         let start_time = self.queue.start_time()?;
         let is_partial = !self.queue.is_next_group_complete(self.windows.get_group_limit());
         let is_due = self.has_room(is_partial) && !self.is_blocked_by_variant(&self.queue);
-        is_due.then(|| match is_partial {
-            true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
-            false => start_time,
-        })
+        let backlog = if is_partial { Backlog::Trades } else { Backlog::Full };
+        is_due.then(|| self.pacer.find_send_time(backlog, start_time))
     }
 
     /// Signs and sends the groups that are due.
@@ -225,7 +225,6 @@ impl OutboxState {
                 self.send_group(chunk, Route::Main, is_partial);
             }
             self.queue.store_sources(sources, &mut self.records);
-            self.last_group_time = Some(now);
         }
     }
 
@@ -239,7 +238,9 @@ impl OutboxState {
             route.encode_payload(stored.group, stored.holds_conflicts, self.signer.history_epoch);
         let mut open = self.create_command(payload, None);
         (open.trade_count, open.holds_conflicts) = (stored.trade_count, stored.holds_conflicts);
-        (open.route, open.is_partial, open.send_time) = (route, is_partial, Some(Instant::now()));
+        let now = Instant::now();
+        (open.route, open.is_partial, open.send_time) = (route, is_partial, Some(now));
+        self.pacer.record_send(now);
         open.record_index = Some(self.records.append(Record::Signed(open.stored.clone())));
         self.send_command(open);
     }
@@ -411,7 +412,9 @@ impl OutboxState {
         let Some(mut open) = self.open.remove(&sequence) else { return };
         open.set_attempt(Attempt::Suspended, &mut self.effects);
         if let Some(send_time) = open.send_time {
-            self.hop_stats.record_message(Hop::MemberRoundTrip, send_time.elapsed(), 1);
+            let now = Instant::now();
+            self.pacer.record_answer(send_time, now);
+            self.hop_stats.record_message(Hop::MemberRoundTrip, now - send_time, 1);
         }
         if open.trade_count > 0 {
             self.windows.record_answer(open.trade_count, Instant::now());

@@ -5,21 +5,20 @@ use std::{
     time::Duration,
 };
 
-use kairn_api::Tick;
+use kairn_api::PacerLimits;
 use kairn_protocol::limits::SEQUENCE_WINDOW;
-use tokio::time::Instant;
 
 use super::command::{Attempt, Effect, OpenCommand};
 
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
-/// A group costs the network as much as about 50 trades. With this many unanswered groups that had
-/// room for more, the next one keeps growing, so slower answers mean fewer and larger groups.
-const MAX_PARTIAL_GROUPS: usize = 3;
-/// How long a trade waits for others to join its group, unless a gateway gives a tick.
-const GROUP_INTERVAL: Duration = Duration::from_millis(15);
-/// The first trade after this long without a group is sent at once.
-const IDLE_TIME: Duration = Duration::from_secs(1);
+/// A group costs the network as much as about 50 trades, so it backs off further than a bundle or an entry.
+pub(super) const GROUP_PACING: PacerLimits = PacerLimits {
+    idle_interval: Duration::ZERO,
+    busy_interval: Duration::from_millis(5),
+    max_interval: Duration::from_millis(32),
+    backoff_percent: 300,
+};
 
 /// The commands without an outcome, by sequence.
 pub(super) type OpenCommands = BTreeMap<u64, OpenCommand>;
@@ -68,38 +67,26 @@ impl Sequences {
 }
 
 /// A command that awaits the stream gets a new sequence before it is sent, so its present one does not
-/// count. Nor does a group that a quota refuses, which later ones displace.
+/// count. Nor does a group that a quota refuses, which later ones displace. `max_partial_count` is given for a
+/// group that has room for more trades, and limits the unanswered groups of that kind.
 pub(super) fn has_room_for_group(
     open: &OpenCommands,
     sequences: &Sequences,
-    is_partial: bool,
+    max_partial_count: Option<usize>,
 ) -> bool {
     let oldest = open.iter().find(|(_, open)| {
         !matches!(open.attempt(), Attempt::AwaitingStream(_)) && !open.is_refused
     });
     let own_groups = open.values().filter(|open| !open.is_inherited);
     oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
-        && !(is_partial && own_groups.filter(|it| it.is_partial).count() >= MAX_PARTIAL_GROUPS)
+        && max_partial_count
+            .is_none_or(|count| own_groups.filter(|it| it.is_partial).count() < count)
 }
 
 /// A refused row does not count, because each counterparty can have one for as long as a quota is full.
 pub(super) fn count_unanswered_trades(open: &OpenCommands) -> usize {
     let groups = open.values().filter(|open| !open.is_inherited && !open.is_refused);
     groups.map(|open| open.trade_count).sum()
-}
-
-/// Returns when a group that has room for further trades is due, if its first came at `start_time`.
-pub(super) fn get_partial_group_deadline(
-    start_time: Instant,
-    last_group_time: Option<Instant>,
-    tick: Option<Tick>,
-) -> Instant {
-    match last_group_time {
-        Some(time) if start_time < time + IDLE_TIME => {
-            tick.map_or(start_time + GROUP_INTERVAL, |tick| tick.find_next(start_time))
-        }
-        _ => start_time,
-    }
 }
 
 /// Stops sending the groups that would hold back `sequence`. The client does not send past the window

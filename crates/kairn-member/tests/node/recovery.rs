@@ -42,7 +42,8 @@ async fn sends_at_once_when_idle_and_groups_the_trades_that_follow() {
     sleep(BATCH_INTERVAL).await;
     let acks = submit_trades(&node, 14..5000).await;
     assert!(matches!(acks[..2], [TradeAck::Duplicate(_), TradeAck::Accepted(_)]));
-    assert_eq!((acks.len(), &recorder.group_sizes.lock()[..]), (4986, &[1, 14, 4096, 890][..]));
+    let expected_sizes = [1, 5, 5, 4, 4096, 890];
+    assert_eq!((acks.len(), &recorder.group_sizes.lock()[..]), (4986, &expected_sizes[..]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -352,6 +352,11 @@ async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
     seller.execute(&create_agreement(BUYER, AgreementLimit::Revoked)).await.unwrap();
     fixture.set_link_delays(BUYER, Some(Duration::ZERO));
     submit_trades(&buyer, 0..1).await;
+    // Slower answers make the interval between two groups longer than the round trip.
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(10)));
+    for _ in 0..5 {
+        submit_trades(&buyer, 0..1).await;
+    }
     // The second date completes the first row's group. The third row waits for others to join it.
     let mut trades = create_trades(BUYER, 1..4);
     trades[1].trade_date.0 -= 1;

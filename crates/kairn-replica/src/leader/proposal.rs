@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use kairn_api::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
     Credit, EntryBytes, FairQueue, LaneId, NetworkProgress, Windows, compute_batch_allowance,
@@ -17,7 +18,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::node::Node;
+use crate::{node::Node, relay::compute_entry_interval};
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
 const ENTRY_BYTES: u64 = 128 << 10;
@@ -35,13 +36,19 @@ const SAVED_BYTES_PER_CORE: u64 = 1 << 20;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest time between two entries while commands wait and the windows have room.
+const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(12);
+const ENTRY_BACKOFF_PERCENT: u32 = 100;
+/// Once every entry is committed, the next waits only this long for each command of the last one. Below
+/// 4,000 commands a second the replicas are nearly idle, so the leader then proposes at once.
+const IDLE_INTERVAL_PER_COMMAND: Duration = Duration::from_micros(250);
 
 /// A command that it drops is sent again by whoever waits for its reply.
 #[derive(Default)]
 pub(crate) struct ProposalQueue {
     queues: Mutex<Queues>,
-    /// Signals the first command, and the one that fills an entry.
-    has_commands: Notify,
+    /// Signals that an entry is due before [`Self::wait_for_entry`] would look by itself.
+    is_entry_due: Notify,
     /// No command is proposed while another task holds this.
     pub(super) gate: tokio::sync::Mutex<()>,
 }
@@ -54,6 +61,8 @@ struct Queues {
     /// The bundles since the last entry.
     bundle_count: u64,
     last_push: Option<Instant>,
+    pacer: Pacer,
+    wake_time: Option<Instant>,
 }
 
 struct QueuedCommand {
@@ -72,8 +81,15 @@ struct ProposedEntry {
 }
 
 impl Queues {
-    fn count_bytes(&self) -> u64 {
-        self.trades.count_bytes() + self.other.count_bytes()
+    /// Returns when the next entry is due, from `now` on, if a command waits.
+    fn find_entry_time(&self, now: Instant) -> Option<Instant> {
+        let backlog = match (self.trades.count_bytes(), self.other.count_bytes()) {
+            (0, 0) => return None,
+            (trades, other) if trades + other >= ENTRY_BYTES => Backlog::Full,
+            (_, 0) => Backlog::Trades,
+            _ => Backlog::Control,
+        };
+        Some(self.pacer.find_send_time(backlog, now))
     }
 }
 
@@ -87,7 +103,6 @@ impl ProposalQueue {
         let (queues, arrival_time) = (&mut *self.queues.lock(), Instant::now());
         queues.last_push = Some(arrival_time);
         queues.bundle_count += 1;
-        let previous_bytes = queues.count_bytes();
         for item in commands {
             let (command, lane_id) = (&item.command, (item.command.signer, gateway));
             let queue =
@@ -101,9 +116,25 @@ impl ProposalQueue {
                 queue.push(lane_id, queued, byte_count);
             }
         }
-        if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
-            self.has_commands.notify_one();
+        self.wake_proposer(queues, arrival_time);
+    }
+
+    fn wake_proposer(&self, queues: &Queues, now: Instant) {
+        if queues.find_entry_time(now).is_some_and(|it| must_wake_sender(queues.wake_time, it, now))
+        {
+            self.is_entry_due.notify_one();
         }
+    }
+
+    fn record_commit(&self, proposal_time: Instant) {
+        let (queues, now) = (&mut *self.queues.lock(), Instant::now());
+        queues.pacer.record_answer(proposal_time, now);
+        self.wake_proposer(queues, now);
+    }
+
+    /// Returns whether even the fastest recent commit was slow.
+    pub fn is_congested(&self) -> bool {
+        !self.queues.lock().pacer.get_excess_delay().is_zero()
     }
 
     /// Returns to a lane the share that its matches used. A trade costs only its first submitter's share,
@@ -120,10 +151,17 @@ impl ProposalQueue {
         }
     }
 
-    /// `byte_count` is 1 or `ENTRY_BYTES`.
-    async fn wait_for_bytes(&self, byte_count: u64) {
-        while self.queues.lock().count_bytes() < byte_count {
-            self.has_commands.notified().await;
+    async fn wait_for_entry(&self) {
+        loop {
+            let (now, wake_time) = {
+                let (queues, now) = (&mut *self.queues.lock(), Instant::now());
+                queues.wake_time = queues.find_entry_time(now);
+                (now, queues.wake_time)
+            };
+            if wake_time == Some(now) {
+                return;
+            }
+            wait_for_wake(&self.is_entry_due, wake_time).await;
         }
     }
 
@@ -167,6 +205,7 @@ async fn record_commits(
     while let Some(ProposedEntry { proposal, sum, command_count, time }) = entries.recv().await {
         let index = proposal.await.ok();
         windows.lock().record_commit(index, sum);
+        node.proposals.record_commit(time);
         if index.is_some() {
             node.relay.hop_stats.lock().record_message(Hop::Commit, time.elapsed(), command_count);
         }
@@ -179,14 +218,16 @@ async fn propose_entries(
     entries: mpsc::UnboundedSender<ProposedEntry>,
 ) {
     let (queue, start) = (&node.proposals, Instant::now());
-    let interval = Duration::from_millis(node.config.tuning.proposal_interval_ms);
+    let interval = compute_entry_interval(node);
+    queue.queues.lock().pacer = Pacer::new(PacerLimits {
+        idle_interval: interval,
+        busy_interval: interval,
+        max_interval: MAX_ENTRY_INTERVAL,
+        backoff_percent: ENTRY_BACKOFF_PERCENT,
+    });
     let mut last_message = start;
     loop {
-        queue.wait_for_bytes(1).await;
-        if let Some(tick) = crate::relay::get_tick(node) {
-            let deadline = tick.find_next(Instant::now());
-            let _ = tokio::time::timeout_at(deadline, queue.wait_for_bytes(ENTRY_BYTES)).await;
-        }
+        queue.wait_for_entry().await;
         let gate = queue.gate.lock().await;
         let progress = node.consensus.compute_network_progress();
         let queued_bytes = {
@@ -214,7 +255,9 @@ async fn propose_entries(
         last_message = Instant::now();
         let command_count = commands.len();
         let _ = entries.send(ProposedEntry { proposal, sum, command_count, time: last_message });
-        let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;
+        let pacer = &mut queue.queues.lock().pacer;
+        pacer.limits.idle_interval = interval.min(IDLE_INTERVAL_PER_COMMAND * command_count as u32);
+        pacer.record_send(last_message);
     }
 }
 

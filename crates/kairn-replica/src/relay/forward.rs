@@ -20,6 +20,7 @@ use tokio::{
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::compute_bundle_interval;
 use crate::{ReplicaError, node::Node};
 
 const LEADER_RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -149,7 +150,7 @@ impl BundleSink for PeerStreams<'_> {
             self.broadcast_bundle(&bundle);
         }
         self.bundles.send_timeout(bundle, RESEND_TIMEOUT).await.ok()?;
-        Some(Duration::from_millis(tuning.forward_interval_ms))
+        Some(compute_bundle_interval(self.node))
     }
 }
 

@@ -7,13 +7,13 @@ mod replies;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use kairn_api::{PairKey, Tick};
+use kairn_api::PairKey;
 use kairn_coordinator::flow::ExpectedMatches;
 use kairn_gateway::{
     IntakeConditions,
@@ -43,6 +43,13 @@ use crate::node::Node;
 const MAX_PAIR_KEYS: usize = 4 * MAX_MEMBERS;
 /// A gateway sends its status every second. Its link stays open much longer after it stops.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(4);
+/// A leader with one core proposes at most one entry in this time, unless it is full or has a control
+/// command. An entry costs the leader of five replicas 16 packets.
+const ENTRY_INTERVAL_PER_CORE: Duration = Duration::from_millis(8);
+/// The same for the bundles of all gateways together.
+const BUNDLE_INTERVAL_PER_CORE: Duration = Duration::from_micros(600);
+/// More cores send no more messages, because few threads handle the connections.
+const MAX_MESSAGE_CORES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -61,7 +68,6 @@ pub(crate) struct Relay {
     pub apply_latency: Mutex<Duration>,
     /// The hops from the leader's queue to `Admission`.
     pub hop_stats: Mutex<HopStats>,
-    tick_origin: OnceLock<Instant>,
     /// Whether the leader commits entries, but does not answer on the connection that forwards commands.
     pub is_leader_unreachable: AtomicBool,
 }
@@ -122,11 +128,20 @@ pub(crate) fn get_pair_key(node: &Node, member_key: PublicKey) -> Option<Arc<Pai
     Some(key)
 }
 
-/// Returns when this replica proposes while it leads, if the network has gateways.
-pub(crate) fn get_tick(node: &Node) -> Option<Tick> {
-    let period = Duration::from_millis(node.config.tuning.tick_interval_ms);
-    let tick = Tick::new(*node.relay.tick_origin.get_or_init(Instant::now), period);
-    tick.filter(|_| !node.relay.directory.borrow().gateways.is_empty())
+fn divide_among_cores(node: &Node, interval: Duration) -> Duration {
+    interval / node.core_count.min(MAX_MESSAGE_CORES) as u32
+}
+
+/// Returns the least time between two entries with trades, while this replica leads.
+pub(crate) fn compute_entry_interval(node: &Node) -> Duration {
+    divide_among_cores(node, ENTRY_INTERVAL_PER_CORE)
+}
+
+/// Returns the least time between two bundles of one gateway to a leader like this replica.
+pub(crate) fn compute_bundle_interval(node: &Node) -> Duration {
+    let gateway_count = node.relay.directory.borrow().gateways.len() as u32;
+    let share = divide_among_cores(node, BUNDLE_INTERVAL_PER_CORE * gateway_count);
+    share.max(compute_entry_interval(node) / 4)
 }
 
 pub(crate) fn get_intake_conditions(node: &Node) -> IntakeConditions {

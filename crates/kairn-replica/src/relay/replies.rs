@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::CommandId;
+use kairn_consensus::Role;
 use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
@@ -18,6 +19,8 @@ use crate::node::Node;
 /// The entries over which the apply latency is averaged, and the most that one of them counts for.
 const LATENCY_ENTRY_COUNT: u32 = 256;
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(30);
+/// A leader with fewer cores has no time to answer the gateways.
+const MIN_ANSWERING_CORES: usize = 2;
 
 /// The origins of one entry's commands, and when its preparation started and ended.
 #[derive(Clone)]
@@ -109,6 +112,15 @@ fn refund_matches(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> 
     match_count
 }
 
+/// The leader knows of a commit one hop before the followers. While it has time, it therefore answers
+/// every gateway, beside that gateway's source. The gateway passes on the first reply, so a slow source
+/// delays no acknowledgement.
+fn should_answer_all_gateways(node: &Node) -> bool {
+    node.core_count >= MIN_ANSWERING_CORES
+        && node.consensus.watch_status().borrow().role == Role::Leader
+        && !node.proposals.is_congested()
+}
+
 /// Sends the `replies` of the entry at `index`. `Settlement` is the last stage that has any.
 pub(crate) fn deliver_replies(
     node: &Node,
@@ -156,10 +168,13 @@ pub(crate) fn deliver_replies(
         directory.get_key(reply.signer) == Some(member_key)
             || member_key.verify(&reply.command_digest, &get_key(reply).command.signature)
     };
+    let answers_all = should_answer_all_gateways(node);
     let (mut links, mut by_gateway) = (node.relay.links.lock(), BTreeMap::<_, Vec<_>>::new());
     for (reply, match_count) in replies.into_iter().zip(match_counts) {
         if let Some((gateway, member_key)) = origins[reply.index_in_entry as usize].route
-            && links.get(&gateway).is_some_and(|link| link.is_source)
+            && let Some(link) = links.get(&gateway)
+            // A second copy of a refusal would pass for the answer to the member's next attempt.
+            && (link.is_source || (answers_all && !matches!(reply.outcome, Outcome::Refused(_))))
             && is_signer_key(&reply, member_key)
         {
             let relayed = RelayedReply {

@@ -1,7 +1,5 @@
 //! Takes one gateway's bundles, and sends it replies and this replica's state.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use kairn_api::SealContext;
 use kairn_consensus::Role;
@@ -23,14 +21,14 @@ use tonic::{Status, Streaming};
 
 use crate::{
     node::Node,
-    relay::{LinkHandle, RelayedReply, get_intake_conditions, get_pair_key, get_tick},
+    relay::{
+        LinkHandle, RelayedReply, compute_bundle_interval, get_intake_conditions, get_pair_key,
+    },
     service::{ResponseStream, access::Access, to_invalid_argument, to_unavailable},
 };
 
 /// The entries whose replies may wait for the gateway to read them.
 const MAX_QUEUED_ENTRIES: usize = 1024;
-/// A round trip to a gateway, and its verification of a bundle.
-const BUNDLE_LEAD_TIME: Duration = Duration::from_millis(5);
 const MAX_STATUS_BYTES: usize = 1024;
 const MAX_HOP_STATS_BYTES: usize = 4096;
 /// The most by which a gateway's copy of the conditions is out of date.
@@ -194,9 +192,9 @@ impl Link {
         let mut conditions = get_intake_conditions(node);
         conditions.max_time_ms =
             conditions.max_time_ms.map(|it| it.saturating_add(MAX_STATE_AGE_MS));
-        let tick = get_tick(node).map(|tick| tick.to_hint(Instant::now(), BUNDLE_LEAD_TIME));
         ReplicaState {
-            tick: tick.unwrap_or_default(),
+            bundle_interval_us: compute_bundle_interval(node).as_micros() as u32,
+            obsolete_phase_us: 0,
             apply_latency: *node.relay.apply_latency.lock(),
             leader_term: (status.role == Role::Leader).then_some(status.term),
             has_majority: status.has_majority,
