@@ -22,8 +22,8 @@ use kairn_gateway::{
 use kairn_http::HopStats;
 use kairn_ledger::Directory;
 use kairn_protocol::{
-    GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey, TradeDate,
-    limits::MAX_MEMBERS,
+    GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey, StreamId,
+    TradeDate, limits::MAX_MEMBERS,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -60,6 +60,8 @@ pub(crate) struct Relay {
     /// Whether this replica's disk, or a majority's, is nearly full.
     pub is_disk_full: AtomicBool,
     pub expected_matches: Mutex<ExpectedMatches>,
+    /// Each signals that a member waits for its stream to show a command; see [`Self::watch_flushes`].
+    flush_signals: Mutex<BTreeMap<StreamId, watch::Sender<()>>>,
     /// By member key.
     pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
     /// Those of each entry's commands, from the end of its preparation until `Settlement` has applied it.
@@ -93,6 +95,16 @@ impl Relay {
         if *self.directory.borrow() != view {
             self.directory.send_replace(view);
         }
+    }
+
+    /// Returns a receiver that changes whenever history has a new control command of the stream's member,
+    /// whose node answers its back office only once the books show that command.
+    pub fn watch_flushes(&self, stream: StreamId) -> watch::Receiver<()> {
+        let mut signals = self.flush_signals.lock();
+        if !signals.contains_key(&stream) {
+            signals.retain(|_, signal| !signal.is_closed());
+        }
+        signals.entry(stream).or_default().subscribe()
     }
 
     pub fn list_gateways(&self) -> Vec<GatewayView> {

@@ -8,7 +8,8 @@ use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
-    DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt, Signature,
+    Command, DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt,
+    Signature, SignedCommand, StreamId,
 };
 use kairn_signatures::Source;
 use tokio::time::Instant;
@@ -33,6 +34,8 @@ pub(super) struct PreparedOrigins {
 struct Origin {
     signature: Signature,
     payload_bytes: u64,
+    /// The stream that is flushed once it has the command.
+    awaited_stream: Option<StreamId>,
     /// The gateway that sent the command, and the key for which its reply is sealed.
     route: Option<(GatewayId, PublicKey)>,
 }
@@ -91,9 +94,22 @@ fn list_origins(entry: &Entry, endorsements: &[Option<Endorsement>]) -> Option<A
     let origins = commands.iter().map(|command| {
         let endorsement = endorsements.next().and_then(Option::as_ref);
         let route = endorsement.map(|it| (it.gateway, it.member_key));
-        Origin { signature: command.signature, payload_bytes: command.payload.len() as u64, route }
+        Origin {
+            signature: command.signature,
+            payload_bytes: command.payload.len() as u64,
+            awaited_stream: find_awaited_stream(command),
+            route,
+        }
     });
     Some(origins.collect())
+}
+
+/// Nobody waits for the event of a funding answer, and all members send theirs at the same time.
+fn find_awaited_stream(command: &SignedCommand) -> Option<StreamId> {
+    let Principal::Member(member) = command.signer else { return None };
+    let is_awaited = !command.is_trade_group()
+        && !matches!(command.decode_command(), Ok(Command::AuthoriseBatch(_)));
+    is_awaited.then(|| member.into())
 }
 
 /// Returns the matches among the rows that `reply` answers, and refunds their share of the leader's queue.
@@ -134,6 +150,9 @@ pub(crate) fn deliver_replies(
     };
     let Some(PreparedOrigins { origins, start, end }) = origins else { return };
     if is_last_stage {
+        for stream in origins.iter().filter_map(|origin| origin.awaited_stream) {
+            node.relay.flush_signals.lock().get(&stream).inspect(|signal| signal.send_replace(()));
+        }
         let sample = start.elapsed().min(MAX_LATENCY_SAMPLE);
         let mut latency = node.relay.apply_latency.lock();
         *latency = (*latency * (LATENCY_ENTRY_COUNT - 1) + sample) / LATENCY_ENTRY_COUNT;

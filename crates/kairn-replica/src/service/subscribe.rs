@@ -13,8 +13,8 @@ use tonic::Status;
 use super::{ResponseStream, access::Access, history::read_page, to_unavailable};
 use crate::node::Node;
 
-/// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
-/// delayed.
+/// Messages cost more than trades, so trades are sent together. Funding calls, statements and the
+/// member's own control commands are not delayed.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,6 +24,7 @@ struct Subscription {
     stream: StreamId,
     cursor: LogIndex,
     urgent_events: watch::Receiver<()>,
+    own_commands: watch::Receiver<()>,
     is_behind: bool,
     heartbeat_at: Instant,
     /// Flushes are at multiples of the interval after this time.
@@ -39,12 +40,14 @@ pub(super) fn open_stream(
     access.check_readable(stream)?;
     access.check_current()?;
     let urgent_events = access.node.urgent_events.subscribe();
+    let own_commands = access.node.relay.watch_flushes(stream);
     let subscription = Subscription {
         access: Arc::new(access),
         disk_read: None,
         stream,
         cursor: after_index,
         urgent_events,
+        own_commands,
         is_behind: true,
         heartbeat_at: Instant::now(),
         flush_origin,
@@ -87,7 +90,12 @@ impl Subscription {
                 let elapsed = self.flush_origin.elapsed();
                 let flush_count = elapsed.div_duration_f64(FLUSH_INTERVAL) as u32 + 1;
                 let flush_time = self.flush_origin + FLUSH_INTERVAL * flush_count;
-                let _ = tokio::time::timeout_at(flush_time, self.urgent_events.changed()).await;
+                tokio::select! {
+                    biased;
+                    _ = self.urgent_events.changed() => {}
+                    _ = self.own_commands.changed() => {}
+                    () = tokio::time::sleep_until(flush_time) => {}
+                }
             }
             let through_index = self.access.node.history.get_through_index();
             let page = self.read_next_page().await?;
