@@ -164,11 +164,29 @@ impl ApiState {
         input: impl Into<Arc<I>>,
         convert: impl Fn(&Names, &I) -> T + Copy + Send + Sync + 'static,
     ) -> Result<T, ApiError> {
+        self.convert_sized(node, input, false, convert).await
+    }
+
+    /// Like [`Self::convert`]. With `is_small` it runs on this thread, because two changes of thread would
+    /// take longer.
+    pub(super) async fn convert_sized<I: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        node: &MemberNode,
+        input: impl Into<Arc<I>>,
+        is_small: bool,
+        convert: impl Fn(&Names, &I) -> T + Copy + Send + Sync + 'static,
+    ) -> Result<T, ApiError> {
         let input = input.into();
         let run = |directory| {
             let (input, names) = (input.clone(), Names::new(directory, node.member_id()));
             let job = move || (convert(&names, &input), names.has_missed());
-            node.context().disk.environment.run_blocking(job)
+            async move {
+                if is_small {
+                    job()
+                } else {
+                    node.context().disk.environment.run_blocking(job).await
+                }
+            }
         };
         if let (output, false) = run(node.context().directory.get()).await {
             return Ok(output);

@@ -51,6 +51,9 @@ const FUTURE_DATE_REASON: &str =
     "trade_date is in the future; use the day on which the trade was made, not its settlement date";
 /// The most bytes of an invalid trade id that its result repeats.
 const MAX_ECHOED_ID_BYTES: usize = 128;
+/// A body or a response of up to this size takes under 0.1 ms, and stays on the request's thread.
+const MAX_INLINE_BYTES: usize = 16 << 10;
+const MAX_INLINE_ROWS: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -134,12 +137,13 @@ pub(super) async fn submit_trades(
     let chunks = answers.map(|(rows, answers)| {
         assert_eq!(answers.progress.acks.len(), rows.trades.len(), "each trade has one ack slot");
         let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
+        let is_small = rows.rows.len() <= MAX_INLINE_ROWS;
         let shared = Arc::new((rows, answers));
         let jobs = stream::iter(chunk_starts).map(move |start| {
             let (shared, environment) = (shared.clone(), environment.clone());
             let today = TradeDate::from_time_ms(environment.get_time_ms());
             let encode = move || Ok(encode_json(&shared.0.describe_chunk(start, &shared.1, today)));
-            async move { environment.run_blocking(encode).await }
+            async move { if is_small { encode() } else { environment.run_blocking(encode).await } }
         });
         jobs.buffered(MAX_CONCURRENT_JOBS)
     });
@@ -164,7 +168,10 @@ async fn read_submission(
     node: &MemberNode,
     body: Body,
 ) -> Result<Rows, ApiError> {
-    let jobs = split_body(body).map_ok(|fragment| state.convert(node, fragment, resolve_trades));
+    let jobs = split_body(body).map_ok(|fragment| {
+        let is_small = fragment.count_bytes() <= MAX_INLINE_BYTES;
+        state.convert_sized(node, fragment, is_small, resolve_trades)
+    });
     let mut fragments = pin!(jobs.try_buffered(MAX_CONCURRENT_JOBS));
     let mut rows = Rows::default();
     while let Some(fragment) = fragments.try_next().await? {

@@ -82,6 +82,10 @@ pub(super) fn check_submission_size(byte_count: u64, trade_count: usize) -> Resu
 pub(super) struct Fragment(Vec<u8>);
 
 impl Fragment {
+    pub fn count_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn decode_trades(&self) -> Result<Vec<BorrowedTrade<'_>>, DecodeError> {
         // Validating UTF-8 once is faster than validating each string.
         let request = str::from_utf8(&self.0).ok().and_then(|it| serde_json::from_str(it).ok());
