@@ -21,6 +21,7 @@ mod priority;
 mod resolver;
 mod server;
 mod settlement;
+mod socket;
 mod tls;
 mod tls_connector;
 

@@ -179,7 +179,7 @@ async fn serve_connection(
     handler: Handler,
     prioritization: Option<Prioritization>,
 ) -> Result<(), tower::BoxError> {
-    stream.set_nodelay(true)?;
+    crate::socket::configure_stream(&stream)?;
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let caller = Caller(extract_public_key(certificate.ok_or("no client certificate")?)?);

@@ -16,6 +16,7 @@ use tower::ServiceExt;
 use crate::{
     Channel, Connector, resolve_address,
     server::{KEEP_ALIVE_INTERVAL, KEEP_ALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES},
+    socket::connect_stream,
     tls::{Credentials, find_wrong_server_key},
 };
 
@@ -79,8 +80,7 @@ async fn connect_tls(
     address: String,
     config: Arc<ClientConfig>,
 ) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
-    let stream = TcpStream::connect(&*resolve_address(&address).await?).await?;
-    stream.set_nodelay(true)?;
+    let stream = connect_stream(&resolve_address(&address).await?).await?;
     let server_name = stream.peer_addr()?.ip().into();
     Ok(TokioIo::new(tokio_rustls::TlsConnector::from(config).connect(server_name, stream).await?))
 }
