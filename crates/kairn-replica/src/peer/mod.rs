@@ -65,6 +65,8 @@ pub(crate) enum PeerRequest {
     UnverifiedStorage,
     /// Passes on members' reports for the timelines. Answered with nothing.
     ShareVerifications(Vec<crate::timeline::Verification>),
+    /// Answered with whether the peer has a log of commands that starts at the genesis, and so needs no snapshot.
+    HasWholeLog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

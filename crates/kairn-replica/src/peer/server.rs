@@ -106,6 +106,12 @@ impl PeerService {
             PeerRequest::SnapshotManifest => {
                 return Ok(encode(&node.snapshots.store.get_latest().map(|it| it.to_manifest())));
             }
+            PeerRequest::HasWholeLog => {
+                let log = node.consensus.get_progress();
+                return Ok(encode(
+                    &(log.first_log_index == Some(0) && log.last_log_index > Some(0)),
+                ));
+            }
             PeerRequest::CommitPoint => {
                 let point = node.run_blocking(crate::backup::read_commit_point).await;
                 return Ok(encode(&point.map_err(to_unavailable)?));

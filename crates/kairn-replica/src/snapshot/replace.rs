@@ -11,7 +11,7 @@ use kairn_consensus::{
     ConsensusConfig, is_lost_majority_allowed, is_snapshot_needed, is_snapshot_of_log,
 };
 use kairn_platform::Environment;
-use kairn_protocol::{Genesis, ReplicaRole, ReplicaStatus};
+use kairn_protocol::{Genesis, ReplicaId, ReplicaRole, ReplicaStatus};
 use kairn_storage::{Manifest, SnapshotStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,7 +65,9 @@ impl SnapshotReplacement<'_> {
                 }
             }
             reports.retain(|it| !is_loss_allowed || it.status.role != ReplicaRole::Rejoining);
-            if has_majority(&reports) || (is_loss_allowed && awaited_peers.is_empty()) {
+            let log_holders = self.list_log_holders(&reports).await;
+            if has_majority(&reports, &log_holders) || (is_loss_allowed && awaited_peers.is_empty())
+            {
                 return Ok(None);
             }
             if Instant::now() >= next_warning {
@@ -89,6 +91,18 @@ impl SnapshotReplacement<'_> {
         let poll = |id| timeout(POLL_TIMEOUT, self.peers.call(id, &PeerRequest::Health));
         let results = join_all(self.peers.list_peers().into_iter().map(poll)).await;
         results.into_iter().flatten().flatten().collect()
+    }
+
+    /// Returns the peers without a snapshot whose log starts at the genesis. Release 0.6.0 does not tell.
+    async fn list_log_holders(&self, reports: &[PeerHealth]) -> Vec<ReplicaId> {
+        let poll = async |id| {
+            let answer =
+                timeout(POLL_TIMEOUT, self.peers.call(id, &PeerRequest::HasWholeLog)).await;
+            matches!(answer, Ok(Ok(true))).then_some(id)
+        };
+        let statuses = reports.iter().map(|report| &report.status);
+        let ids = Vec::from_iter(statuses.filter(|it| it.snapshot_index == 0).map(|it| it.replica));
+        join_all(ids.into_iter().map(poll)).await.into_iter().flatten().collect()
     }
 
     /// Returns `None` if the peer has no snapshot from which the log continues.
@@ -117,8 +131,12 @@ impl SnapshotReplacement<'_> {
 }
 
 /// Returns whether a majority runs with its state. A replica that lacks only its snapshot does not answer.
-fn has_majority(reports: &[PeerHealth]) -> bool {
-    let has_state = |status: &ReplicaStatus| !status.voters.is_empty() || status.snapshot_index > 0;
+fn has_majority(reports: &[PeerHealth], log_holders: &[ReplicaId]) -> bool {
+    let has_state = |status: &ReplicaStatus| {
+        !status.voters.is_empty()
+            || status.snapshot_index > 0
+            || log_holders.contains(&status.replica)
+    };
     let statuses =
         || reports.iter().map(|report| &report.status).filter(|status| has_state(status));
     reports.iter().filter(|report| has_state(&report.status)).any(|report| {
@@ -133,7 +151,7 @@ fn has_majority(reports: &[PeerHealth]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use kairn_protocol::{Digest, LogIndex, PublicKey, ReplicaId, ReplicaInfo};
+    use kairn_protocol::{Digest, LogIndex, PublicKey, ReplicaInfo};
 
     use super::*;
 
@@ -171,7 +189,10 @@ mod tests {
     #[test]
     fn rejoining_peers_are_a_majority_unless_one_has_lost_its_disk() {
         let is_majority = |second_index| {
-            has_majority(&[describe_rejoining_peer(1, 9), describe_rejoining_peer(2, second_index)])
+            has_majority(
+                &[describe_rejoining_peer(1, 9), describe_rejoining_peer(2, second_index)],
+                &[],
+            )
         };
         assert_eq!([9, 0].map(is_majority), [true, false]);
     }

@@ -246,3 +246,25 @@ async fn survivor_with_a_damaged_snapshot_keeps_its_log_until_every_peer_has_ans
         assert_eq!(status.accepted_trade_count, u64::from(has_usable_snapshot));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn damage_of_the_only_snapshot_does_not_block_the_restart_of_peers_with_whole_logs() {
+    let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
+    let (first, [damaged, peers @ ..]) =
+        (fixture.purchase("first").await, [1, 2, 3].map(ReplicaId));
+    for id in peers {
+        fixture.cluster.kill_replica(id);
+        fixture.cluster.get_machine(id).config.consensus.retained_log_bytes = u64::MAX / 2;
+        fixture.cluster.start_replica(id);
+        fixture.wait_for_status(id, |status| status.is_serving).await;
+    }
+    fixture.wait_for_batch(damaged, BatchId(12)).await;
+    for id in [1, 2, 3].map(ReplicaId) {
+        fixture.cluster.kill_replica(id);
+        let disk = &fixture.cluster.get_machine(id).disk;
+        disk.flip_bit("/data/snapshots/manifest".as_ref(), 8 * 20).unwrap();
+    }
+    fixture.cluster.start_all();
+    fixture.wait_for_status(damaged, |status| status.is_serving).await;
+    check_rebuilt(&mut fixture, damaged, first).await;
+}
