@@ -127,7 +127,8 @@ async fn restart_keeps_a_flagged_conflict_whose_unflagged_copy_was_answered() {
         sleep(BATCH_INTERVAL).await;
     }
     assert_eq!(buyer.list_queued_trades().await.unwrap().len(), 3);
-    fixture.set_link_delays(BUYER, Some(Duration::from_millis(50)));
+    // With slower answers, the node would have the time to hold the trade for its delayed conflict.
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(10)));
     fixture.set_isolated(BUYER, false);
     await_bounded(submissions.remove(1).wait_for_acks()).await.unwrap();
     let disk = fixture.disks[0].clone_image();

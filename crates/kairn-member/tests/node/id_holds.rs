@@ -212,6 +212,7 @@ async fn release_for_a_counterparty_counts_each_released_trade() {
             fixture.connect("operator").execute(&resumption).await.unwrap();
             seller.api.submit_trades(&[fixture.create_trade("LAST", 1)]).await.unwrap();
             wait_for_state(&seller.api, "LAST", TradeState::Settled).await;
+            wait_for_state(&buyer.api, "LAST", TradeState::Settled).await;
         };
         let report =
             instruct_around_query((&buyer, &query_gate), release, is_delayed, run_batch).await;

@@ -266,3 +266,22 @@ async fn batch_has_no_settlement_digest_before_its_certificate() {
     let batch = batch.unwrap().unwrap();
     assert_eq!((batch.settlement_digest, batch.certificate), (None, None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stream_shows_its_members_control_command_without_waiting_for_the_periodic_flush() {
+    let fixture = Fixture::start().await;
+    let member = &fixture.members[0];
+    let mut stream = member.subscribe(MemberId(0).into(), 0);
+    for _ in 0..8 {
+        member
+            .execute(&Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount: 1 }))
+            .await
+            .unwrap();
+        let (start, end_index) =
+            (tokio::time::Instant::now(), member.get_identity().await.unwrap().log_index);
+        while stream.cursor() < end_index {
+            stream.next_page().await.unwrap();
+        }
+        assert!(start.elapsed().as_millis() < 50, "{:?}", start.elapsed());
+    }
+}

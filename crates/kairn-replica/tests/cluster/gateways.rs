@@ -19,7 +19,7 @@ use kairn_gateway::{
 };
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
-use kairn_replica::testing::{derive_key, describe_replica};
+use kairn_replica::testing::{derive_key, describe_replica, get_replica_host};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Code, Status};
@@ -189,6 +189,33 @@ async fn carries_commands_and_the_exact_stream_through_the_loss_of_each_replica(
     }
     assert!(!relayed.is_empty() && direct.starts_with(&relayed));
     assert!(sources.iter().any(|source| *source != sources[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_several_cores_answers_before_a_slow_source() {
+    let source_delay = Duration::from_millis(150);
+    for (core_count, is_answered_by_leader) in [(1, false), (2, true)] {
+        let mut fixture = GatewayFixture::start().await;
+        for id in (1..=5).map(ReplicaId) {
+            fixture.network.cluster.kill_replica(id);
+            fixture.network.cluster.get_machine(id).core_count = core_count;
+            fixture.network.cluster.start_replica(id);
+            fixture.network.wait_for_status(id, |status| status.is_serving).await;
+        }
+        let leader = fixture.network.find_leader().await;
+        for follower in (1..=5).map(ReplicaId).filter(|id| *id != leader) {
+            let delay = Some(source_delay..=source_delay);
+            fixture.network.cluster.network.set_link_delay(
+                &get_replica_host(follower),
+                "gateway",
+                delay,
+            );
+        }
+        sleep_ms(5_000).await;
+        let start = Instant::now();
+        assert_applied(fixture.submit_purchase(100).await);
+        assert_eq!(start.elapsed() < source_delay, is_answered_by_leader, "{core_count} cores");
+    }
 }
 
 #[tokio::test(start_paused = true)]
