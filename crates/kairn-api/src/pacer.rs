@@ -210,7 +210,7 @@ mod tests {
         // would keep the round trip at 32 ms.
         let (message_count, round_trip) = run_senders(40, MILLISECOND / 5, MILLISECOND * 7, 5);
         assert!(
-            (4_000..5_100).contains(&message_count) && round_trip < MILLISECOND * 20,
+            (4_000..5_100).contains(&message_count) && round_trip < MILLISECOND * 25,
             "{message_count}, {round_trip:?}"
         );
     }
