@@ -65,6 +65,7 @@ deployment. It wins at 40,000/s on one host, for 40% more processor time. It als
 | A group every 7 ms | The same median as 4 ms at 80,000/s (27.0 and 27.5), for 8% less processor time. The optimum is flat. |
 | The leader keeps its whole interval when idle | 6.9 ms at 2,000/s on four cores *, of which 2.2 were waits at the gateway and the leader. They are 1.0 now. |
 | A base round trip of at most 50 ms | At 20 ms a hop, members took the distance for congestion: 89 ms *, of which 19 in their queue. It is 80 ms now. |
+| The recent round trip is the least of 25 to 50 ms, however few answers came | A member with 20 trades a second compared two answers with the best of a minute, so jitter could pass for congestion. A period now has at least three answers. This came after the runs above. |
 
 The base round trip is the least of the last 30 to 60 s. A member that starts during congestion therefore backs off too little, and a path that becomes longer counts as congested for up to a minute.
 In the unit test's model, a server at twice its capacity keeps a round trip of 23 ms: between the ideal 13, and the 32 of the windows alone.
@@ -95,7 +96,7 @@ Means for a group of `market` on the small machines, in ms. The limit is six hop
 | limit | 0 | 2.2 | 0 | 0 | 2.7 | 0 | 0 | 2.2 | 7.1 |
 
 The target of 15 ms is missed there. Verification and the wait for it take about 5 ms, on `Admission`'s own thread for entries below 32 KiB. They also cause the standing delay that makes the three queues 7.8 ms instead of about 4.5.
-So cheaper verification, beside the commit, is the next step. The other 5 ms above the limit are the emulated cost of packets, and threads that wait for a core.
+These runs preceded the key tables. Cheaper verification, beside the commit, is the next step. The other 5 ms above the limit are the emulated cost of packets, and threads that wait for a core.
 
 ## Mixed releases
 

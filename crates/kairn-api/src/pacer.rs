@@ -17,6 +17,8 @@ use tokio::{sync::Notify, time::Instant};
 const BASE_PERIOD: Duration = Duration::from_secs(30);
 /// The same for the fastest recent round trip.
 const RECENT_PERIOD: Duration = Duration::from_millis(25);
+/// A period lasts for at least this many answers, or a hop with few messages would take jitter for congestion.
+const MIN_PERIOD_SAMPLES: usize = 3;
 /// A slower path counts as congested, so that a lasting overload cannot become the base.
 const MAX_BASE_ROUND_TRIP: Duration = Duration::from_millis(80);
 /// The later hops' own intervals cause up to this standing delay.
@@ -53,15 +55,18 @@ pub enum Backlog {
 #[derive(Clone, Copy, Debug, Default)]
 struct WindowedMinimum {
     period_start: Option<Instant>,
+    sample_count: usize,
     minimums: [Option<Duration>; 2],
 }
 
 impl WindowedMinimum {
     fn record_sample(&mut self, sample: Duration, period: Duration, now: Instant) {
         let [current, previous] = &mut self.minimums;
-        if self.period_start.is_none_or(|start| now - start >= period) {
-            (*previous, self.period_start) = (current.take(), Some(now));
+        let elapsed = now - *self.period_start.get_or_insert(now);
+        if elapsed >= period && self.sample_count >= MIN_PERIOD_SAMPLES {
+            (*previous, self.period_start, self.sample_count) = (current.take(), Some(now), 0);
         }
+        self.sample_count += 1;
         *current = Some(current.map_or(sample, |minimum| minimum.min(sample)));
     }
 
@@ -231,13 +236,13 @@ mod tests {
     }
 
     #[test]
-    fn interval_recovers_with_the_first_prompt_answer() {
+    fn interval_grows_after_a_series_of_slow_answers_and_recovers_with_one_prompt_answer() {
         let (mut pacer, mut now) = (Pacer::new(LIMITS), Instant::now());
-        let intervals = [7, 300, 300, 7].map(|round_trip_ms| {
+        let intervals = [7, 300, 300, 300, 300, 300, 300, 7].map(|round_trip_ms| {
             pacer.record_answer(now, now + MILLISECOND * round_trip_ms);
             now += MILLISECOND * round_trip_ms;
             pacer.compute_interval(LIMITS.busy_interval).as_millis()
         });
-        assert_eq!(intervals, [4, 4, 32, 4]);
+        assert_eq!(intervals, [4, 4, 4, 4, 4, 4, 32, 4]);
     }
 }

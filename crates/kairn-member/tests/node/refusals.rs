@@ -354,7 +354,7 @@ async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
     submit_trades(&buyer, 0..1).await;
     // Slower answers make the interval between two groups longer than the round trip.
     fixture.set_link_delays(BUYER, Some(Duration::from_millis(10)));
-    for _ in 0..5 {
+    for _ in 0..10 {
         submit_trades(&buyer, 0..1).await;
     }
     // The second date completes the first row's group. The third row waits for others to join it.
