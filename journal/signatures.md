@@ -80,6 +80,19 @@ A signer has one table, which makes 20 MiB for 320 members and 128 MiB for 2,048
 I expected the prototype's factor of 3.4, which was measured on a Xeon. Here it is 2.1 to 2.3. The library is much faster on this processor, and 40% of the summation waits at prefetches.
 Entries of 64 bytes, with only x and y, would halve the memory traffic for two more multiplications in seven. I did not build that.
 
+### Whole replicas
+
+The goal was half of 0.6.0's processor time at the peak. **It is not met.** The figures are a replica's mean µs a trade, from alternating runs of one binary with the tables switched off and on.
+
+| Host and `kairn bench` options | 0.6.0 | Library | Tables |
+|---|--:|--:|--:|
+| Idle, no IFMA, with pacing instead of the tick: `--replica-cores 1 --gateways 4 --rate 40000 --batches 4` | 17.1, 16.7, 15.8 | 17.1, 17.5, 17.8 | not available |
+| Six cores of a busy host, IFMA, with the tick: `--replicas 3 --gateways 2 --rate 10000 --instruments 2000 --batches 1 --batch-interval-ms 15000` | | 47.8, 48.9, 48.1 | 45.3, 45.1, 45.9 |
+| The same cores: `--replicas 3 --gateways 2 --rate 40000 --batches 2` | | 12.3 | 10.8 |
+
+So the tables save 6% at 10,000 trades/s, for about 24 MiB. The last row is one overloaded pair, with acknowledgements of 0.7 s, and other runs timed out. The peak still has to be measured on an idle host with IFMA.
+Halving a share of 44% would save about a fifth. Even free signatures would not reach the goal, which also needs fewer groups and packets.
+
 ### Testing
 
 `KAIRN_FUZZ_ROUNDS=1200 cargo test -p kairn-signatures` found no difference from the library in 878,400 signatures and 183,600 sums. Keys and R values were of small order, of mixed order,
