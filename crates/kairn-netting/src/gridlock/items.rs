@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 
-use super::{Candidate, Problem};
+use super::problem::{Candidate, Problem};
 use crate::grouping::Grouped;
 
 /// The limit on a slack, and on the sums of the items' amounts and quantities. No slack or flow can

@@ -22,48 +22,18 @@ mod cash;
 mod exchange;
 mod flow;
 mod items;
+mod problem;
 mod securities;
 mod simplex;
 mod solver;
 
-use kairn_protocol::MemberId;
+pub use problem::{Candidate, Problem};
 use solver::Solver;
 
 use crate::Parallelism;
 
 const BASE_OPERATION_LIMIT: u64 = 1 << 25;
 const OPERATION_LIMIT_PER_CANDIDATE: u64 = 384;
-
-/// A trade that may be selected or not. Its amount or its quantity may be 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Candidate {
-    pub amount: u64,
-    pub quantity: u64,
-    /// The buyer's position in the instrument, as an index into [`Problem::securities_slacks`].
-    pub buyer_position: u32,
-    pub seller_position: u32,
-    pub buyer: MemberId,
-    pub seller: MemberId,
-    /// The factor of its value.
-    pub weight: u8,
-    pub is_selected: bool,
-}
-
-/// A covered selection. A *slack* is a position's cover plus the net of all selected trades, including
-/// those that are no candidates. A negative slack counts as 0, so it may remain but never falls.
-#[derive(Clone, Copy, Debug)]
-pub struct Problem<'a> {
-    /// Their order breaks ties. There must be fewer than 2^31.
-    pub candidates: &'a [Candidate],
-    /// By member. There must be at most `MAX_MEMBERS`.
-    pub cash_slacks: &'a [i128],
-    pub securities_slacks: &'a [i128],
-    /// The value of a candidate whose amount is 0. That of any other is its amount.
-    pub free_delivery_value: u64,
-    /// An operation is one read of a trade, an arc or a member. The search stops at this many, after
-    /// the pass over the input that it is making. See [`compute_operation_limit`].
-    pub operation_limit: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resolution {

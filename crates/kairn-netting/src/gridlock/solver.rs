@@ -5,9 +5,9 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 
 use super::{
-    Problem,
     budget::Budget,
     items::{ArcGroups, Item, ItemLists, ItemTable, MAX_COST, MAX_SUM, get_size_class},
+    problem::Problem,
 };
 use crate::{Parallelism, grouping::Grouped};
 
