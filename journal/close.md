@@ -25,9 +25,10 @@ Two facts shape it.
 | Exclusion | by member | At most 17 rounds on cash edges and on legs. A member's test stops at its first short position. |
 | Cash queues | by member | Load the oldest trades that wait for a member's cash, up to its cover plus its receipts. |
 | Securities | by shard | Load waiting deliveries in the same way. Drop deliveries of short positions, newest first. Search for cycles. |
-| Cash | one | Drop purchases of short members by least damage, weighted by age. If that loses much more than the deficits, solve the flow. |
+| Cash | by shard, then one | Drop purchases of short members by least damage, weighted by age: in parallel those that make nobody else short. |
+| Gridlock | see `gridlock.md` | Only if the members that ran short have a third of the sales, and the removal is hopeless, takes long, or loses 0.25% more than the deficits. In the first two cases the flow is compared with the locked trades alone. |
 | Completion | one | Add whatever fits, from the positions whose slack rose. Put an older delivery in place of newer ones. |
-| Transfers | by shard | Once. An asset whose nets equal those of the prepared close keeps its transfers. |
+| Transfers | by shard | Once. A shard whose nets equal those of the prepared close keeps its transfers. |
 
 A close only reads the backlog. `Backlog::apply` then changes the trades that settled, rolled for the first time, or have another blocker.
 
@@ -36,7 +37,7 @@ A close only reads the backlog. `Backlog::apply` then changes the trades that se
 1. A trade between two members that are not excluded settles. Exclusion counts new and waiting trades, in at most 17 rounds.
 2. No trade rolls that the remaining cover could pay for. If the work limit stops the search, the result says so, and the next close resumes it.
 3. An excluded member *stays out* if it authorised nothing, or if readmission is off. No trade that debits it settles. A free delivery to it may.
-4. **Order.** A delivery does not roll if it could settle in place of newer deliveries of the same position, with every position still covered.
+4. **Order.** A delivery does not roll if its buyer can pay, and it could settle in place of a newer delivery of the same position whose parties can do without that. It displaces no trade of rule 1 or 5.
 5. **No starvation.** A trade is *overdue* once it has waited 6 batches, and *payable* if the cover alone, without any receipt, suffices for each of its two debits.
    An overdue payable trade settles if, in both positions, the cover also suffices for all older such trades, after the net debit of rule 1's trades. So newer trades
    never take the cover that it needs, and the oldest always goes first. Beyond that, a purchase's weight grows with its wait, so that receipts go to older purchases too.
@@ -46,7 +47,7 @@ A close only reads the backlog. `Backlog::apply` then changes the trades that se
 
 ```rust
 // The collecting thread. A trade with a later settlement date goes into a Collector for that date, which `append` moves at the opening.
-collector.add(EligibleTrade { trade, age });                 // any order of numbers; an age above the batch's id means that id
+collector.add(EligibleTrade { trade, age, is_submitted_by_buyer });   // any order of numbers; an age above the batch's id means that id
 collector.withdraw(&trade) -> Option<EligibleTrade>;         // also withdraw_member(member)
 let batch: FrozenBatch = collector.freeze(batch_id, member_count, parallelism);
 batch.group_positions(shard) -> ByMember<Position>;          // never changes
@@ -54,18 +55,18 @@ batch.withdraw(&trade) -> Option<EligibleTrade>;             // until CloseFundi
 compute_cash_calls(&batch, &backlog, earlier_open_batches) -> Vec<CashCall>;   // net, worst case and gross purchases, by member
 
 // The resolving thread owns the backlog and the frozen batches, and gets these calls in the order of the log.
-backlog.get(number);  backlog.withdraw(number) -> Option<EligibleTrade>;  backlog.withdraw_member(member);
+backlog.find_trade(number);  backlog.withdraw(number) -> Option<EligibleTrade>;  backlog.withdraw_member(member);
 backlog.note_cover_change(member, instrument);               // a deposit, a withdrawal, or a cap that differs from the last close's
 backlog.note_member_change(member);                          // all its instruments: it starts or stops answering
 let funding = Funding { cover, is_authorised, is_readmission_enabled };
-let prepared = close_batch(&batch, &backlog, &expected_funding, None, parallelism);        // optional, during funding
-let close = close_batch(&batch, &backlog, &funding, Some(&prepared), parallelism);         // at CloseFunding
-let close = adopt_decision(&batch, &backlog, &funding, &decision, parallelism)?;           // or this, on a replica that is behind
-close.cash_transfers; close.shards[shard].{transfers, trade_changes, is_reused}; close.summaries; close.exclusions; close.counts;
-close.to_decision();                                         // serialisable; its size follows the changes
+let prepared = close_batch(&batch, &backlog, &expected_funding, None, parallelism, on_step);   // optional, during funding
+let close = close_batch(&batch, &backlog, &funding, Some(&prepared), parallelism, on_step);    // at CloseFunding
+let close = adopt_decision(&batch, &backlog, &funding, decision, parallelism)?;                // or this, on a replica that is behind
+close.cash_transfers; close.shards[shard].{transfers, trade_changes, is_reused}; close.summaries; close.counts; close.iter_settled(..);
+close.decision;                                              // with the exclusions; the signed digest must cover its encoding
 backlog.apply(&batch, &close, parallelism);                  // after the signature, before the next of these calls
 
-explain_rolls(trades, get_account) -> reasons and shortfalls // pure; for the member's node, queries and the projection
+explain_rolls(&member_funding, trades) -> Explanation        // pure; for the member's node, queries and the projection
 ```
 
 - Changes of cash, and the effect of a close's own transfers and draws on standing caps, need no note.
@@ -86,7 +87,7 @@ Queues, edges, totals and the caches of exclusion are rebuilt by `restore`. No b
 
 ### Calls and statements
 
-Both consist of a small header and one *part* per shard in which the member has something. A shard's thread writes the parts of all members, so no step regroups the
+This is the shape that the library is built for. `rules-6.md` says what the ledger sends. Both consist of a small header and one *part* per shard in which the member has something. A shard's thread writes the parts of all members, so no step regroups the
 whole batch by member. The digest is `H(header, [(shard, H(part))])`.
 
 | | Header | Part |
@@ -105,3 +106,92 @@ whole batch by member. The digest is `H(header, [(shard, H(part))])`.
 
 Without repeating the search: the transfers are the net of the settled trades, with at most k - 1 for k positions; every debit is covered; exclusion, from its definition;
 and rules 1, 3, 4 and 5. For rule 2 it checks that each blocker's slack is less than the debit, which needs only the least debit of each position that changed.
+
+## Measurements
+
+`cargo run --release -p kairn-netting --example evaluate -- batches --workload market --seed 301 [--legacy]`, without LTO, with the allocator options of `kairn` in `_RJEM_MALLOC_CONF`.
+Seeds 1 and 2 were used for tuning. A close includes a stand-in for the statements, which reads the balances, encodes and hashes. Every trade is eligible at its first submission, and none is held.
+
+**The times are not those of an idle machine.** The runs had their own two cores of a 32-core EPYC VM, but its load average was 150 to 420, and up to three runs shared the cache. Equal work varied by a factor of two
+to three. The counts and shares are exact.
+
+| 400,000 new trades, 2 cores | Rules 5, ms | Rules 6, ms | Settled value, rules 5 / 6 |
+|---|--:|--:|--:|
+| `market`, seeds 301, 302, 303: median of batches 6 to 12 (5 to 11 once) | 4,740; 4,110; 3,689 | 214; 143; 279 | 95.53 / 95.56; 94.91 / 94.95; 94.84 / 94.86 |
+| `market`, batches 4-9, 56-65, 176-185, 241-250 | | 124; 214; 174; 232 | |
+| `market`, seed 304, with no other run beside it: batches 4-9, 26-35, 56-65, 91-100 | | **60; 68; 66; 72** (at most 86) | |
+| `market` with 10 million waiting | | 117 (63 to 235) | |
+| `chronic`, batches 6 to 12; 14 to 20 | 3,532 | 214; 323 | 88.83 / 88.82 |
+| `gridlock` | 9,069 | 561, of which the flow 398 | 82.02 / 94.41 after 7 batches |
+| Nothing changed: the first such batch; the second | 8 to 15; 7 to 15 | 4.5 to 9; 2 to 5 | |
+| Everything covered: cold; prepared, and then 2 trades withdrawn | | 43; 39 | |
+
+- **Work is flat once the cures have started.** `market` loads 27,000 waiting trades at batch 6, and 30,000 to 40,000 from batch 60 on, while the backlog grows to 1.2 million. Visits go from 253,000 to between 320,000 and 380,000.
+  With 10 million waiting they are 28,000 and 272,000. The run of 360 batches reached its time limit at batch 250.
+- **An opening of 25 million trades,** on 6 cores: freeze 1.6 s, close 1.0 s, `apply` 0.4 s.
+- **The dealer out for 60 batches,** on 4 cores: a close takes 99 ms with 7 million waiting. The batch in which they settle takes **6.9 s**, against a target of 2 s for finality.
+- **Memory:** 60 bytes a trade at 10 million, 75 at 1.3 million, and about 15 MB whatever the size. A snapshot of 10 million takes 15 ms and has a header of 2.6 MB. Restoring it takes 3 to 7 s on 2 cores.
+  A page is freed only when it is empty, so after the dealer's recovery 0.5 million trades kept 230 MB, which new trades reuse.
+- **Adopting a decision** takes about 40% of a close on `market`, and 17% on `gridlock`.
+- **The longest wait** (`--waits`, 360 batches) is the most batches in which one trade rolled although the cover alone could have paid for it. It was 3 on `gridlock` and 59 on `market`, with 40,000 trades a batch, and 29 on `chronic` with 20,000.
+  Rule 5 lets only older trades take that cover. The 59 matches `market`'s slowest cure, where each deposit goes to an older sale of the position; those trades were not traced.
+
+The table of `docs/settlement.md` (`-- share --seeds 101,102,103`), value / count:
+
+| Case | Rules 5 | Rules 6 |
+|---|--:|--:|
+| All funded | 100 / 100 | 100 / 100 |
+| 0.1% short | 99.96 / 99.95 | 99.96 / 99.95 |
+| 2% short | 98.78 / 99.07 | 98.79 / 99.07 |
+| 2% short, tight | 98.44 / 98.75 | 98.49 / 98.77 |
+| Dealer out | 70.18 / 69.94 | 70.18 / 69.94 |
+| Dealer out, tight | 66.95 / 66.69 | 66.96 / 66.81 |
+| Dealer has no cash | 94.74 / 99.65 | 94.74 / 99.65 |
+| Dealer has no cash, tight | 94.73 / 98.42 | 94.73 / 98.43 |
+
+Of 400 batches of up to 14 trades, 369 settle the exact optimum, and the mean is 97% of it.
+
+### The limit
+
+A `market` close writes 10 MB of slots, reads 150,000 covers, changes the state of about 80,000 trades and writes 450,000 transfer lines. At 10 GB/s, 20 ns for an overlapped cache miss, and four dependent
+misses of 100 ns for a changed trade, that is about 3 + 3 + 32 + 4 = 42 ms of one core, or 21 ms on two, before the statements. These rates are estimates. On one thread, before the last tuning, batch 14 took 85 ms, which is twice that:
+
+| Cover | Loading | Securities: removal, sets, completion | Cash in parallel | Cash, serial | Trade changes | Nets and transfers |
+|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 23 | 15 | 14 | 4 | 8 | 8 |
+
+What remains is dependent cache misses in loading: the queue, the record, two slots and the seller's summary. That is also the dealer's recovery, at over 1 µs a trade with page faults, and with one thread for the dealer's cash queue.
+Selecting a whole position by its stored sums, without loading its trades, would remove most of it.
+
+### What each option gained
+
+| Option | Gain by itself |
+|---|---|
+| Dropping harmless purchases in parallel | Serial work on cash fell from 35-39 ms to 4 ms, for 14 ms of parallel work. The share did not change. |
+| The allocator options of `kairn`, with huge pages | 105-127 ms to 91-101 ms, on the first version |
+| Sorting a long list of blocked trades | Without it, completion reached its work limit in the first batch of `gridlock`. |
+| The flow | `gridlock`, 10 batches: 75.5% to 94.2% of the value, and 2.1-3.7 s to 0.6-0.8 s |
+| Going straight to the flow when the deficits exceed all cash | The removal before it fell from 120-190 ms to 1 ms. |
+| Reusing prepared transfers | 9 ms to 4 ms with 2 trades withdrawn. On `market` every shard changes, so preparing gains nothing. Reuse by asset could save at most the 5 ms of building all transfers on one thread, so it was not built. |
+| Each member's cash slack as a hint to the shards | Dealer out, tight: 66.57 to 66.70 (rules 5: 66.70). With a 64th or a 16th of it for each shard: 66.60, 66.64. |
+| Counting the proceeds of short positions as lost, in that hint | 2% short, tight: 98.335 to 98.355 (rules 5: 98.355) |
+| Looking at the sale that the buyer would drop | Dealer out, tight: 66.70 to 66.72 |
+| Exact subsets for up to 8 deliveries | 0.005 to 0.01 points of value, and up to 0.1 by count |
+
+The gains of prefetching were within the noise of the machine.
+
+### What failed
+
+- **Shards that know nothing of cash** settled 0.02 to 0.17 points less than rules 5 under tight cover. The first guess was that the flow would recover that. But the cash step lost under 0.02 points beyond the deficits: the loss came from which deliveries were dropped.
+- **Exchanging a blocked delivery for a cheaper one** after the removal lowered the value, from 66.70 to 66.67. Eight times the budget for sets changed nothing.
+- **Treating every seller that is not ample as damaged,** in the parallel ranking, dropped many small purchases instead of few large ones: 0.07 points by count.
+- **One budget for the whole removal** settled 45% of `gridlock`'s first batch, where rules 5 settle 77%. Now the flow takes over, with 79%.
+- **Skipping completion when no slot was dirty** broke rule 4. Seed 196 of the property test found it; the default was 160 seeds.
+
+### Limits
+
+- A set of waiting trades whose last obstacle blocked none of them is found only by the sweep, which takes 128 trades a close. A backlog of up to 1,024 trades is tried whole.
+- Exclusion reads every position at risk of a member that survives the first round. That follows the backlog, not the changes, if many such positions stay covered.
+- `note_member_change`, and a waiting trade between two survivors, cost one pass over the summaries of all positions with waiting sales.
+- A shortfall counts no receipt of a waiting trade, so it is an upper bound.
+- No test reaches the work limit of completion (`Work::is_unfinished`).
