@@ -112,8 +112,18 @@ and rules 1, 3, 4 and 5. For rule 2 it checks that each blocker's slack is less 
 `cargo run --release -p kairn-netting --example evaluate -- batches --workload market --seed 301 [--legacy]`, without LTO, with the allocator options of `kairn` in `_RJEM_MALLOC_CONF`.
 Seeds 1 and 2 were used for tuning. A close includes a stand-in for the statements, which reads the balances, encodes and hashes. Every trade is eligible at its first submission, and none is held.
 
-**The times are not those of an idle machine.** The runs had their own two cores of a 32-core EPYC VM, but its load average was 150 to 420, and up to three runs shared the cache. Equal work varied by a factor of two
-to three. The counts and shares are exact.
+No run had an idle machine. Each had its own cores of a 32-core EPYC VM, whose load average was 130 to 420. These ran one at a time, at the lower load, with seed 305:
+
+| 400,000 new trades, 2 cores | Median, ms | Range |
+|---|--:|--:|
+| `market`, batches 4-9; 56-65; 176-185; 351-360 | 63; 67; 68; 80 | 43 to 102 over all 360 |
+| `market` with 10 million waiting, 7 batches | 75 | 59 to 121 |
+| `gridlock`, batches 6-12 | 308 | 270 to 352 |
+| Nothing changed, with 1.7 and 10 million waiting | | 1.2 to 3.4 |
+
+In batch 180, the 68 ms are 8 for cover, 1 for exclusion, 23 for securities, 15 for cash, 10 for transfers and 11 for the statements. Freezing takes 12 ms, and `apply` 34.
+
+The comparisons with rules 5 ran three at a time, at the higher load, where equal work took two to four times as long. So did the other times below.
 
 | 400,000 new trades, 2 cores | Rules 5, ms | Rules 6, ms | Settled value, rules 5 / 6 |
 |---|--:|--:|--:|
@@ -127,7 +137,7 @@ to three. The counts and shares are exact.
 | Everything covered: cold; prepared, and then 2 trades withdrawn | | 43; 39 | |
 
 - **Work is flat once the cures have started.** `market` loads 27,000 waiting trades at batch 6, and 30,000 to 40,000 from batch 60 on, while the backlog grows to 1.2 million. Visits go from 253,000 to between 320,000 and 380,000.
-  With 10 million waiting they are 28,000 and 272,000. The run of 360 batches reached its time limit at batch 250.
+  With 10 million waiting they are 28,000 and 272,000. That run reached its time limit at batch 250.
 - **An opening of 25 million trades,** on 6 cores: freeze 1.6 s, close 1.0 s, `apply` 0.4 s.
 - **The dealer out for 60 batches,** on 4 cores: a close takes 99 ms with 7 million waiting. The batch in which they settle takes **6.9 s**, against a target of 2 s for finality.
 - **Memory:** 60 bytes a trade at 10 million, 75 at 1.3 million, and about 15 MB whatever the size. A snapshot of 10 million takes 15 ms and has a header of 2.6 MB. Restoring it takes 3 to 7 s on 2 cores.
