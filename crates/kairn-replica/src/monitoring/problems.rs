@@ -46,9 +46,12 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         problems.extend(find_signer_problem(node));
         problems.extend(find_rules_problem(node, &view));
         problems.extend(
-            find_schedule_problem(&view, has_trades, time_ms, || list_awaited_bics(node, &view))
+            find_schedule_problem(&view, has_trades, time_ms)
                 .or_else(|| find_funding_problem(&batches)),
         );
+        if problems.iter().any(|problem| problem.code == "stalled") {
+            problems.extend(build_funding_warning(&list_awaited_bics(node, &view)));
+        }
         problems.extend(node.slip.lock().find_problem(view.batch_interval_ms));
         problems.extend(find_clock_problem(view.ledger_time_ms, retention_days, time_ms));
         problems.extend(node.intake.metrics.lock().find_lasting_refusal().map(|refusal| {
@@ -197,21 +200,18 @@ fn list_awaited_bics(node: &Node, view: &PipelineView) -> Vec<String> {
     members.filter_map(|member| Some(directory.get_bic(*member)?.to_owned())).collect()
 }
 
-fn describe_stall(awaited_bics: &[String]) -> String {
+/// Every participant can read an outage, so only a warning may name a member.
+fn build_funding_warning(awaited_bics: &[String]) -> Option<Problem> {
     let (listed, omitted) = awaited_bics.split_at(awaited_bics.len().min(MAX_LISTED_MEMBERS));
-    match (listed.join(", "), omitted.len()) {
-        (bics, _) if bics.is_empty() => "see the leader's log".to_owned(),
-        (bics, 0) => format!("its funding awaits {bics}"),
-        (bics, count) => format!("its funding awaits {bics} and {count} more"),
-    }
+    let names = match (listed.join(", "), omitted.len()) {
+        (bics, _) if bics.is_empty() => return None,
+        (bics, 0) => bics,
+        (bics, count) => format!("{bics} and {count} more"),
+    };
+    Some(Problem::new_warning("funding_awaited", format!("The overdue batch awaits {names}.")))
 }
 
-fn find_schedule_problem(
-    view: &PipelineView,
-    has_trades: bool,
-    time_ms: u64,
-    list_awaited_bics: impl FnOnce() -> Vec<String>,
-) -> Option<Problem> {
+fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) -> Option<Problem> {
     let (pipeline, interval_ms) = (view.pipeline, view.batch_interval_ms);
     // The ledger's clock is that of the last `Freeze`.
     let since_ms =
@@ -253,9 +253,8 @@ fn find_schedule_problem(
         report(
             "stalled",
             &format!(
-                "batch {} is overdue although a majority serves; {}",
-                pipeline.last_settled.next(),
-                describe_stall(&list_awaited_bics())
+                "batch {} is overdue although a majority serves; see the leader's log",
+                pipeline.last_settled.next()
             ),
         )
     } else {
@@ -330,14 +329,16 @@ mod tests {
                 funding_timeout_ms: 2000,
                 ..Default::default()
             };
-            let problem =
-                find_schedule_problem(&view, true, TIME_MS, || vec!["BANKDEFF".to_owned(); 12]);
-            let has_members =
-                problem.as_ref().is_some_and(|it| it.message.ends_with("BANKDEFF and 2 more."));
-            assert_eq!(has_members, expected == Some("stalled"), "{problem:?}");
-            let code = problem.map(|problem| problem.code);
+            let code = find_schedule_problem(&view, true, TIME_MS).map(|problem| problem.code);
             assert_eq!(code.as_deref(), expected, "{close_ms}");
         }
+    }
+
+    #[test]
+    fn awaited_members_are_named_in_a_warning() {
+        let problem = build_funding_warning(&vec!["BANKDEFF".to_owned(); 12]).unwrap();
+        assert!(!problem.is_outage && problem.message.ends_with("BANKDEFF and 2 more."));
+        assert_eq!(build_funding_warning(&[]), None);
     }
 
     #[test]
