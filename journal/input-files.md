@@ -18,7 +18,7 @@ alternative ignored it for them. A mapping also gives them a better answer than 
 - A rule for an absent column has no effect, so that one mapping serves several exports. A misspelled rule is still noticed, because the real column stays unknown.
 - Ignoring `reference` or `trade_date` is refused. In 0.6.0 it had no effect, so honouring it would have applied a repeated file twice.
 - Names were compared by their ASCII characters only, so ignoring one Cyrillic column would have ignored all. They now keep every letter.
-- The fallback from UTF-8 to Windows-1252 is gone. It served to tell `Amount (£)` from `amount`, which the replacement character also does.
+- Deleting the fallback from UTF-8 to Windows-1252 was a wrong guess: titles and ignored names need it too ([F381](bug-F381-windows-1252-titles.md)).
 - A price is no longer compared with the amount. It had caught an amount in major units that has no decimal point; only a control total does so now.
 
 The module went from 1,383 to about 1,210 lines. A review had estimated a saving of 1,150, with the header in line 1 and a mandatory control total. Keeping title rows and their totals takes about 490 lines,
@@ -38,7 +38,7 @@ No rule without words tells `Trades` from `Reversals`.
 | **A label is a column, and a caption is skipped** | Chosen. An unknown label is refused whatever its language. `Source: X`, which 0.6.0 accepted, needs a declaration. |
 
 Every title is also compared with Kairn's own values: dates, currency codes and the names of its three instructions. A file cannot be older than its trades, so an earlier date than `--trade-date`
-is refused. That catches yesterday's file under today's date, which would settle twice. A caption of one word such as `Void`, which 0.6.0 refused, now passes unless the mapping has `titles`.
+is refused. That catches yesterday's file under today's date, which would settle twice. The captions that 0.6.0 refused, such as `Void`, stay refused ([F380](bug-F380-void-caption-settles.md)).
 
 ## Truncation and numbers
 

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use csv::ByteRecord;
 
-use crate::{error::InputError, records::build_reader};
+use crate::{
+    error::InputError,
+    records::{build_reader, decode_text},
+};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROWS: usize = 20;
@@ -29,7 +32,7 @@ pub fn normalize_name(name: &str) -> String {
 
 /// Returns the normalised name under which each field of `header` is read: `Trade ID` is `tradeid`.
 pub(super) fn list_keys(header: &ByteRecord, rename: RenameFunction) -> Vec<String> {
-    header.iter().map(|it| normalize_name(&rename(String::from_utf8_lossy(it).trim()))).collect()
+    header.iter().map(|it| normalize_name(&rename(decode_text(it).trim()))).collect()
 }
 
 /// Returns the separator, and the index of the header among the records of `head`.

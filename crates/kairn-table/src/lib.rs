@@ -306,7 +306,7 @@ mod tests {
     #[test]
     fn unit_in_a_windows_header_is_not_dropped() {
         assert!(read_table(b"trade_id,Amount (\xa3)\n").unwrap_err().contains("no column amount"));
-        assert_eq!(read_table("Trade\u{a0}ID,amount\n"), Ok(Vec::new()));
+        assert_eq!(read_table(b"Trade\xa0ID,amount\n"), Ok(Vec::new()));
     }
 
     #[test]

@@ -5,7 +5,12 @@ use std::{borrow::Cow, fmt::Display, io::Cursor, sync::Arc};
 use csv::ByteRecord;
 use kairn_protocol::{ParseError, parse_amount};
 
-use crate::{blocks::TextBlock, error::InputError, quotes::check_quotes, records::build_reader};
+use crate::{
+    blocks::TextBlock,
+    error::InputError,
+    quotes::check_quotes,
+    records::{build_reader, decode_text},
+};
 
 const MAX_QUOTED_VALUE_BYTES: usize = 80;
 
@@ -136,7 +141,7 @@ impl RowBlock {
     }
 
     pub fn iter_texts(&self) -> impl Iterator<Item = String> {
-        self.record.iter().map(|field| String::from_utf8_lossy(field).trim().to_owned())
+        self.record.iter().map(|field| decode_text(field).trim().to_owned())
     }
 
     pub fn count_fields_without_padding(&self) -> usize {
@@ -163,7 +168,7 @@ impl<'a> Row<'a> {
 
     /// `field_index` is an index into [`crate::Table::get_header_fields`].
     pub fn get_field_text(&self, field_index: usize) -> Cow<'a, str> {
-        String::from_utf8_lossy(self.0.get_field(field_index))
+        decode_text(self.0.get_field(field_index))
     }
 
     /// Returns whether the header has the optional `column`.

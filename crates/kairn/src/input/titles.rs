@@ -3,7 +3,7 @@
 //! A label with a value, such as `Status: void` or `Status,void`, is a column with the same value in every
 //! row. So an unknown label refuses the file, unless its value is a date or the network's currency.
 //! Any other text is a caption, and is skipped. No title may contradict the rows by a date, a currency
-//! code or the name of another command.
+//! code, the name of another command, or a status such as `Void`.
 
 use kairn_protocol::{TradeDate, parse_trade_date};
 use kairn_table::{InputError, Row, TitleRow, normalize_name};
@@ -11,7 +11,7 @@ use kairn_table::{InputError, Row, TitleRow, normalize_name};
 use super::{
     dates::parse_date_range,
     mapping::Mapping,
-    schemas::{CANCEL, HOLD, RELEASE, Schema},
+    schemas::{AGREEMENTS, CANCEL, HOLD, RELEASE, Schema},
     totals::{ControlTotal, is_control_label},
 };
 
@@ -20,6 +20,32 @@ const COMMON_CURRENCIES: [&str; 24] = [
     "AUD", "BRL", "CAD", "CHF", "CNH", "CNY", "CZK", "DKK", "EUR", "GBP", "GBX", "HKD", "HUF",
     "INR", "JPY", "KRW", "MXN", "NOK", "NZD", "PLN", "SEK", "SGD", "USD", "ZAR",
 ];
+
+/// The normalised titles that say that the rows are cancelled, held, or not to be applied as they are.
+const CANCELLED_TITLES: [&str; 6] = ["canc", "cxl", "delete", "deleted", "void", "voided"];
+const HELD_TITLES: [&str; 5] = ["donotsettle", "held", "keepheld", "keeponhold", "onhold"];
+#[rustfmt::skip]
+const BLOCKING_TITLES: [&str; 10] = [
+    "delist", "delisted", "fop", "freeofpayment", "rejected", "reversal", "reversals", "reversed",
+    "revoke", "revoked",
+];
+/// The normalised labels of the date on which the rows are due.
+const DUE_DATE_LABELS: [&str; 12] = [
+    "deliverydate",
+    "duedate",
+    "effectivedate",
+    "effectivefrom",
+    "paydate",
+    "paymentdate",
+    "settdate",
+    "settledate",
+    "settlementdate",
+    "startdate",
+    "validfrom",
+    "valuedate",
+];
+/// As in `1.2.27`. A shorter number may be a count or a page.
+const MIN_DATE_LENGTH: usize = 6;
 
 /// A label and its value, or a caption.
 #[derive(Clone)]
@@ -197,10 +223,11 @@ impl Titles {
 
 /// Returns the cause of the refusal as the error.
 fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String> {
-    let TitleContext { schema, mapping, currency, .. } = context;
+    let TitleContext { schema, mapping, currency, today, .. } = context;
     let text = item.format_text();
-    let date_words = text.split(|it: char| it.is_whitespace() || ",;()=_".contains(it));
-    let dates = date_words.filter_map(parse_date_range).map(|it| Claim::Date(it.0, it.1)).collect();
+    let words = text.split(|it: char| it.is_whitespace() || ",;()=_".contains(it));
+    let dates =
+        words.clone().filter_map(parse_date_range).map(|it| Claim::Date(it.0, it.1)).collect();
     if let Some(label) = &item.label {
         let rule = mapping.find_rule(label).filter(|rule| !rule.allowed_values.is_empty());
         rule.map_or(Ok(()), |rule| rule.check_value(label, &item.value))?;
@@ -231,6 +258,14 @@ fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String
             return Err(item.describe_refusal(&cause));
         }
     }
+    if is_blocking_title(item.get_name(), schema) {
+        let cause = format!("may say that {} must not apply the rows as they are", schema.command);
+        return Err(item.describe_refusal(&cause));
+    }
+    if let Some(word) = find_uncertain_due_date(words, *today) {
+        let cause = format!("has the date {word:.80?}, which may be after today ({today} UTC)");
+        return Err(item.describe_refusal(&cause));
+    }
     let Some(label) = &item.label else { return Ok(dates) };
     if is_control_label(label, currency) {
         return Ok(Vec::new());
@@ -251,4 +286,33 @@ fn find_other_command(word: &str, schema: &Schema) -> Option<&'static str> {
     // A list of holds is also the input of a release.
     let hold = (is_hold && schema.command != RELEASE.command).then_some(HOLD.command);
     commands.find(|command| word.starts_with(command)).or(hold).filter(|it| *it != schema.command)
+}
+
+/// Returns whether `name`, a whole label or caption, states a status that contradicts the command.
+fn is_blocking_title(name: &str, schema: &Schema) -> bool {
+    let (name, command) = (&*normalize_name(name), schema.command);
+    let negation = name.strip_suffix(command);
+    BLOCKING_TITLES.contains(&name)
+        || (CANCELLED_TITLES.contains(&name) && command != CANCEL.command)
+        || (HELD_TITLES.contains(&name) && command != HOLD.command)
+        || (matches!(name, "matched" | "trusted") && command == AGREEMENTS.command)
+        || matches!(negation, Some("donot" | "dont" | "never" | "no" | "not" | "notto"))
+}
+
+/// Returns a word such as `T+2`, or a due date that has an unknown format or may mean a date after `today`.
+/// [`Claim::Date`] covers a date that is certainly later.
+fn find_uncertain_due_date<'a>(
+    mut words: impl Iterator<Item = &'a str>,
+    today: TradeDate,
+) -> Option<&'a str> {
+    let mut preceding_text = String::new();
+    words.find(|word| {
+        let is_due_date = word.starts_with(char::is_numeric)
+            && word.len() >= MIN_DATE_LENGTH
+            && DUE_DATE_LABELS.iter().any(|label| preceding_text.ends_with(label));
+        preceding_text += &normalize_name(word);
+        let is_uncertain = |(earliest, latest)| earliest <= today && today < latest;
+        matches!(word.as_bytes(), [b'T', b'+', b'1'..=b'9', ..])
+            || (is_due_date && parse_date_range(word).is_none_or(is_uncertain))
+    })
 }

@@ -79,7 +79,7 @@ fn a_title_that_may_change_the_rows_refuses_the_file() {
     for (title, expected) in [
         ("Status: void", "has an unknown label"),
         ("Storno,ja", "has an unknown label"),
-        ("Desk,Rates,Settlement date,T+2", r#""Settlement date: T+2" has an unknown label"#),
+        ("Desk,Rates,Settlement date,T+2", r#""Settlement date: T+2" has the date "T+2""#),
         ("Desk: Rates | Side: sell", r#""Side: sell" has an unknown label"#),
         ("Desk:,,Side:,sell", r#""Side: sell" has an unknown label"#),
         ("Desk=Rates Side=sell", "has an unknown label"),
@@ -87,6 +87,13 @@ fn a_title_that_may_change_the_rows_refuses_the_file() {
         ("All amounts in GBP", "names GBP"),
         ("Cancellations", "may ask to cancel"),
         ("Trades on hold", "may ask to hold"),
+        ("VOID", "submit must not apply the rows"),
+        ("Do not settle", "submit must not apply the rows"),
+        ("Free of payment", "submit must not apply the rows"),
+        (&format!("Reversed,{today}"), "submit must not apply the rows"),
+        ("Settlement date T+2", "may be after today"),
+        ("Settlement date 09FEB2140", "may be after today"),
+        ("Value date - 9.2.40", "may be after today"),
         ("Count: 1; Value date: 2140-01-02", "has a date after today"),
         ("Trades (value date 2.1.2140)", "has a date after today"),
         ("Due 09-Feb-2140", "has a date after today"),
@@ -106,6 +113,44 @@ fn a_title_that_may_change_the_rows_refuses_the_file() {
          Trade date,{today}\nISIN: {ISIN}\nMaturing 2140-01-02\nhttps://bank.example/trades"
     ));
     assert_eq!(workspace.get_json(&format!("{submit} --ignore-column Maturing"))["accepted"], 1);
+}
+
+#[test]
+fn a_caption_refuses_only_the_commands_that_it_contradicts() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1"]);
+    let trade_ids = format!("trade_id,trade_date\nT1,{}", workspace.trade_date);
+    let deposits = format!("member,asset,amount\n{BUYER},EUR,5");
+    let agreements = format!("submitter,limit\n{SELLER},5");
+    for (command, rows, refused_caption, accepted_caption) in [
+        ("hold --as BUYRDEFF", &trade_ids, "Do not hold", "Do not settle"),
+        ("release --as BUYRDEFF", &trade_ids, "Keep on hold", "Holds"),
+        ("release --as BUYRDEFF", &trade_ids, "Do not release", "To release"),
+        ("cancel --as BUYRDEFF", &trade_ids, "Don't cancel", "Void"),
+        ("deposit", &deposits, "Reversal", "Payments by value date (1 of 2)"),
+        ("agreements --as BUYRDEFF", &agreements, "Matched", "Limits"),
+    ] {
+        let command = format!("{command} --file a.csv");
+        workspace.write_file("a.csv", &format!("{refused_caption}\n{rows}\n"));
+        workspace.expect_error(&command, 1, "must not apply the rows");
+        workspace.write_file("a.csv", &format!("{accepted_caption}\n{rows}\n"));
+        workspace.get_text(&command);
+    }
+}
+
+#[test]
+fn titles_and_column_names_may_be_in_windows_1252() {
+    let workspace = Workspace::start_trading_network("");
+    let write_title = |title: &[u8]| {
+        let row = format!("\n{},x\n", format_trade(&workspace, "T1"));
+        let parts = [title, b"\n", TRADES_HEADER.as_bytes(), b",H\xe4ndler", row.as_bytes()];
+        std::fs::write(workspace.get_path("trades.csv"), parts.concat()).unwrap();
+    };
+    let submit = format!("{SUBMIT} --ignore-column Händler");
+    write_title(b"Value date\xa02140-02-09");
+    workspace.expect_error(&submit, 1, "has a date after today");
+    write_title(b"Total: 1250 \x80");
+    assert_eq!(workspace.get_json(&submit)["accepted"], 1);
 }
 
 const MAPPING: &str = r#"
