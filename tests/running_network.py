@@ -217,12 +217,17 @@ def network(tmp_path):
 
 @pytest.fixture
 def rules_4_network(tmp_path):
+    yield from run_early_network(tmp_path, 4)
+
+
+def run_early_network(tmp_path, rules_version):
     """The member nodes wait for rules 5. Each replica reads its injected faults from `faults.toml`."""
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={choose_first_port()}")
+    setting = f"rules_version = {rules_version}"
     for path in tmp_path.rglob("network.toml"):
-        path.write_text(re.sub(r"rules_version = \d+", "rules_version = 4", path.read_text()))
+        path.write_text(re.sub(r"rules_version = \d+", setting, path.read_text()))
     for replica in network.replicas:
         with network.get_config_path(replica).open("a") as config:
             config.write('\n[fault_injection]\ncontrol_file = "faults.toml"\n')

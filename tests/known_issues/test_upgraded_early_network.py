@@ -1,0 +1,101 @@
+"""A member node starts on a network that began under rules 3, and has activated the newest rules."""
+
+import re
+from datetime import timedelta
+
+import pytest
+from known_issue import check_promise, mark_known_issue
+from local_network import CheckError
+from msgspec.structs import replace
+from rolled_trade import DAY_MS, start_with_later_clock
+from running_network import run_early_network
+
+import kairn
+
+NEW_MEMBER = "NEWBDEFF"
+
+
+@pytest.fixture
+def early_network(tmp_path):
+    yield from run_early_network(tmp_path, 3)
+
+
+def activate_rules(network):
+    version = re.search(r"activate-rules (\d+)", network.read_log(network.buyer_node))[1]
+    network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
+    for bic in (network.buyer, network.seller):
+        network.wait_for_member(bic)
+    network.wait_for_batches(2)
+
+
+def check_new_member(network, is_paused):
+    activate_rules(network)
+    if is_paused:
+        network.run_command("operator", "pause")
+    node = f"members/{NEW_MEMBER}"
+    network.run_command("keygen", f"network/{node}", "--bic", NEW_MEMBER)
+    network.run_command("operator", "admit-member", f"network/{node}/admission.toml")
+    network.stop_node(network.buyer_node)
+    buyer_directory = network.get_config_path(network.buyer_node).parent
+    for name in ("member.toml", "network.toml"):
+        network.get_config_path(node).with_name(name).write_text(
+            (buyer_directory / name).read_text()
+        )
+    network.start_nodes(node)
+    network.wait_for_member(NEW_MEMBER)
+    if not is_paused:
+        network.wait_for_batches(3)
+        network.wait_for_books(NEW_MEMBER)
+    network.stop_node(node)
+    # Release 0.6.0 writes the same directory, without this file.
+    (network.get_data_directory(node) / "converted").unlink()
+    network.start_nodes(node)
+    try:
+        network.wait_for_member(NEW_MEMBER)
+    except CheckError as error:
+        check_promise("was last used before rules 5" not in str(error), str(error))
+        raise
+
+
+@mark_known_issue("F384")
+def test_directory_without_a_statement_opens(early_network):
+    check_new_member(early_network, is_paused=True)
+
+
+def test_directory_with_a_statement_opens(early_network):
+    check_new_member(early_network, is_paused=False)
+
+
+def check_later_trade(network, monkeypatch, is_history_lost):
+    activate_rules(network)
+    network.run_command("operator", "parameters", f"--max-clock-step-ms={7 * DAY_MS}")
+    last_batch = network.get_settled_batch()
+    network.kill_nodes()
+    for replica in network.replicas:
+        network.set_option(replica, "snapshot_interval_batches", "2")
+    network.start_all_nodes()
+    network.wait_for_batches(2)
+    network.wait_for_snapshots()
+    network.kill_nodes()
+    for replica in network.replicas if is_history_lost else ():
+        for path in sorted((network.get_data_directory(replica) / "history").glob("*.chunk")):
+            if int(path.stem) <= last_batch:
+                path.unlink()
+    start_with_later_clock(network, monkeypatch, 3, [*network.replicas, network.buyer_node])
+    network.wait_for_member(network.buyer)
+    network.wait_for_batches(2)
+    trade = network.create_trade("T1")
+    try:
+        network.submit_trade(replace(trade, trade_date=trade.trade_date + timedelta(3)))
+    except kairn.ApiError as error:
+        check_promise(error.code != "padded_ids_possible", repr(error))
+        raise
+
+
+@mark_known_issue("F385")
+def test_trade_is_taken_without_the_history_of_the_activation(early_network, monkeypatch):
+    check_later_trade(early_network, monkeypatch, is_history_lost=True)
+
+
+def test_trade_is_taken_with_the_history_of_the_activation(early_network, monkeypatch):
+    check_later_trade(early_network, monkeypatch, is_history_lost=False)
