@@ -49,6 +49,7 @@ silent replica may be going back to 0.6.0. So a replica with a reduced membershi
 
 `cargo test -p kairn-coordinator --test active_set_model` runs the real `Rejoin` and `ActiveSet` in that model. It found no violation in 100,000 seeds, each of which ends with the loss of a site and restarts of the survivors.
 800 further seeds of `keeps_acknowledged_entries_while_the_active_set_changes` passed on the real crate.
+The simulation passed 600 new seeds, but reaches a reduced set rarely: in 300 of them, 11 of 194 losses of a site omitted both of its replicas, because the other faults leave few seconds with a majority.
 `experiments/planted-defects` has seven defects of these rules. The random schedules find four within 100 seeds. They miss the single entry in 1,000 seeds, which a script finds, and two are in the real crate's guards.
 
 ## Timing

@@ -44,7 +44,10 @@ With 0.6.0, nothing was acknowledged or settled in that time.
 |---|--:|--:|
 | 700 ms, first version (2 runs) | 4.9 and 6.7; 5.7 and 8.6 s | 12.0 to 12.1, 5.3 to 10.3, 4.4 to 4.8 s |
 | 700 ms, with the changes below (3 runs) | 2.0 to 5.4; 6.1 to 12.0 s | 10.3 to 23.7, 5.7 to 15.3, 4.6 to 5.8 s |
-| 3.5 s a sync (2 runs) | 10.4 and 10.7; 14.0 and 14.5 s | 24.8, 15.4 to 15.9, 5.6 to 6.1 s |
+| 700 ms, final version, unoptimised build | 11.5; 14.6 s | 18.9, 15.0, 5.3 s |
+| the same for 70 s | 6.2; 8.8 s | 7.1, 11.6, 7.8 s, and then 4.5 to 5.1 s |
+| 3.5 s a sync (3 runs) | 10.3 to 10.7; 14.0 to 14.5 s | 24.8 to 24.9, 15.3 to 15.9, 5.6 to 6.1 s |
+| the same for 70 s | 27.1; 30.9 s | 25.9, 37.2, 41.4 s |
 
 **Wrong guess:** that the first batch was late because the followers took 9 to 14 s to serve again. They learnt the round trip only from their own polls, and each read waited for the previous one,
 on the follower and on the leader. Sending the leader's round trip and overlapping slow reads did not make that batch earlier. `ss -ti` showed the cause. BBR keeps its window for the old round trip for up to 10 s,
@@ -52,3 +55,4 @@ so the connection carried 42 KB in each 700 ms, and the batch's entries waited b
 
 With the slow disk, a batch takes five commits in sequence: `Freeze`, the answers, the announcement, `CloseFunding` and `Settle`. Each waits for the sync in progress and then for its own, so the first batch
 was final only when the fault ended. No timeout can shorten that while each entry needs three disks.
+The gap of 27 s in the longer run was not traced. No command is proposed between the announcement and the close, which explains up to 14 s of it.
