@@ -100,6 +100,30 @@ non-canonical or off the curve, and scalars were non-canonical or at the limits 
 The fallback would hide a table that never matches, so one test requires a match exactly if the cofactorless equation holds. The default six rounds detected each of eight planted defects.
 Other architectures were checked only by inverting the `cfg` conditions on x86-64.
 
+### Review
+
+A model review, independent of the author, derived these bounds from the code and found no defect.
+
+| Value | Each limb is below | Required |
+|---|---|---|
+| Carry propagation of any 64-bit limbs | 2^51 + 19 × 2^13 | 2^52, for IFMA |
+| Table entry: a scalar sum, difference or product | 2^51 + 2^9 | 2^52 |
+| Vector product of limbs below 2^52 | (267, 213, 159, 105, 51) × 2^52 | 2^61 |
+| Vector sum, before the carries | 2^62 | 2^64 |
+| Vector difference, before the carries | 2^62 + 2^61. It is positive, because the bias is at least 2^62 − 38,912. | 2^64 |
+| Scalar product, in 128-bit columns | 77 × 2^104, and 5 × 2^104 in the last | 2^112 and 2^107 |
+
+Every operand of a vector multiplication is a table entry, the constant d or the result of a carry propagation, so the bounds do not depend on the number of additions.
+A digit's magnitude is at most 8 for a key and 128 for the base point. A canonical scalar's highest digit is at most 1 or 16 respectively, so it has no carry.
+The addition formulas are complete, so z is never zero. If it were, the inversion would fail its own check, and the library would verify the whole chunk.
+
+Replicas partition signatures differently, because tables and isolation depend on what each has verified. Their verdicts agree because only single verification rejects,
+and the cofactored batch equation accepts an invalid signature with a probability of about 2^-128.
+The library has its own IFMA code, which `.cargo/config.toml` enables. Before curve25519-dalek 5.1.0 it returned wrong points for some inputs, so that minimum version is also needed for agreement.
+
+The review added tests for four gaps: a product that reaches all five bounds (limbs of 2^52 − 1 do not), every reachable table entry, a zero z,
+and a signature by the previous secret after a rotation. It did not review the library's arithmetic or the generated machine code.
+
 ## Invalid signatures
 
 A failed batch is verified singly. With tables each signature has its own verdict. Without, the verifier remembers each failed pair of signer and gateway, for up to 65,536 signatures.

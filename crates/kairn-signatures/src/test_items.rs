@@ -61,6 +61,16 @@ pub fn compute_challenge(key: PublicKey, digest: Digest, commitment: &[u8]) -> S
     Scalar::from_hash(Sha512::new().chain_update([commitment, &key.0, &digest.0].concat()))
 }
 
+/// Returns an item whose key is `key_scalar * B`, signed with `signing_scalar`. It is valid exactly
+/// if the two are equal.
+pub fn sign_with_scalar(key_scalar: u8, signing_scalar: u8) -> SignedDigest {
+    let key = PublicKey((ED25519_BASEPOINT_POINT * Scalar::from(key_scalar)).compress().0);
+    let commitment = ED25519_BASEPOINT_POINT.compress().0;
+    let challenge = compute_challenge(key, Digest::ZERO, &commitment);
+    let response = (Scalar::ONE + challenge * Scalar::from(signing_scalar)).to_bytes();
+    (key, Digest::ZERO, Signature([commitment, response].concat().try_into().unwrap()))
+}
+
 pub struct TestKey {
     secret: Scalar,
     pub key: PublicKey,

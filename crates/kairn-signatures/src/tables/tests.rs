@@ -2,7 +2,7 @@
 
 use std::{array, cell::Cell};
 
-use curve25519_dalek::EdwardsPoint;
+use curve25519_dalek::{EdwardsPoint, constants::EIGHT_TORSION};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -11,7 +11,9 @@ use super::{
     point::CURVE_D,
     *,
 };
-use crate::test_items::{TestKey, compute_challenge, generate_scalar, run_rounds};
+use crate::test_items::{
+    TestKey, compute_challenge, generate_scalar, run_rounds, sign_with_scalar,
+};
 
 /// An independent model of the field: a residue in two words, with bitwise multiplication.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -134,6 +136,46 @@ fn vector_field_equals_the_model_at_the_limb_bounds() {
     }
 }
 
+/// Limbs of `2^52 - 1` do not reach the bounds, because the low half of their product is 1. The
+/// product of `2^52 - 2^26 - 1` and `2^52 - 2^26 + 1` has both halves within 2^27 of 2^52.
+#[test]
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "the instruction set is chosen at run time")]
+fn vector_product_is_exact_at_the_bound_of_every_limb() {
+    use super::vector_field::Reduced;
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn check_product() {
+        let [left, right] = [-1, 1].map(|it| Element([((1i64 << 52) - (1 << 26) + it) as u64; 5]));
+        let product = Reduced::broadcast(left).multiply(Reduced::broadcast(right));
+        let limbs = Reduced(product.0).extract_lane(0).0;
+        assert_eq!(limbs.map(|limb| (limb >> 52) + 1), [267, 213, 159, 105, 51]);
+
+        let convert_lane = |vector: Reduced| convert_element(vector.extract_lane(0));
+        let expected = convert_element(left).multiply_by_limbs(right.0);
+        assert_eq!(convert_lane(product.reduce()), expected);
+        assert_eq!(convert_lane(product.add(product)), expected.add_residue(expected));
+        let negation = Reduced::broadcast(Element::ZERO).widen().subtract(product);
+        assert_eq!(convert_lane(negation).add_residue(expected), Residue::ZERO);
+    }
+
+    if Ifma::detect().is_some() {
+        // SAFETY: `detect` found both features.
+        unsafe { check_product() }
+    }
+}
+
+#[test]
+fn compression_fails_if_any_z_is_a_multiple_of_the_modulus() {
+    let identity = [Element::ZERO, Element::ONE, Element::ONE];
+    assert_eq!(compress_points(&[identity; 3]), Some(vec![Element::ONE.to_bytes(); 3]));
+    for (multiple, index) in (0..3).flat_map(|multiple| (0..3).map(move |it| (multiple, it))) {
+        let mut points = [identity; 3];
+        points[index][2] = Element(MODULUS.map(|limb| multiple * limb));
+        assert_eq!(compress_points(&points), None, "z = {multiple} p at index {index}");
+    }
+}
+
 /// Returns keys of every kind that has a table, with their points.
 fn generate_tables(rng: &mut ChaCha8Rng) -> Vec<(TestKey, EdwardsPoint, KeyTable)> {
     let keys = std::iter::repeat_with(|| TestKey::generate(rng)).filter_map(|key| {
@@ -163,6 +205,32 @@ fn sums_equal_those_of_the_library_for_boundary_scalars() {
             assert_eq!(actual, Some(expected.collect()));
         }
     });
+}
+
+/// A repeated byte gives each digit to all windows but the highest, which gets its own values.
+#[test]
+fn sums_equal_those_of_the_library_for_every_reachable_table_entry() {
+    let Some(backend) = TableBackend::detect() else { return };
+    let key = ED25519_BASEPOINT_POINT * Scalar::from(7u8).invert() + EIGHT_TORSION[1];
+    let table = KeyTable::build(PublicKey(key.compress().0)).unwrap();
+    let scalars = (0..=u8::MAX).map(|byte| {
+        let mut bytes = [byte; 32];
+        bytes[31] &= 0x0f;
+        Scalar::from_canonical_bytes(bytes).unwrap()
+    });
+    let scalars = Vec::from_iter(scalars.chain([-Scalar::ONE]));
+    let actual = backend.compute_commitments(scalars.iter().map(|it| (*it, *it, &table)));
+    assert_eq!(actual, Some(scalars.iter().map(|it| compute_expected(*it, *it, key)).collect()));
+}
+
+/// The equation holds for the table's point, so only the comparison of the keys prevents a match.
+#[test]
+fn signature_never_matches_the_table_of_another_key() {
+    let Some(backend) = TableBackend::detect() else { return };
+    let (own_item, other_item) = (sign_with_scalar(2, 2), sign_with_scalar(3, 2));
+    let table = KeyTable::build(own_item.0).unwrap();
+    let inputs = [(&own_item, &table), (&other_item, &table)];
+    assert_eq!(backend.match_signatures(&inputs), [true, false]);
 }
 
 /// The fallback to the library would hide a missed match, so this asserts both directions.

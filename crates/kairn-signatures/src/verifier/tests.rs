@@ -5,7 +5,7 @@ use super::*;
 use crate::{
     isolation::ISOLATION_PERIOD_SIGNATURES,
     table_cache::SIGNATURES_BEFORE_TABLE,
-    test_items::{TestKey, run_rounds},
+    test_items::{TestKey, run_rounds, sign_with_scalar},
 };
 
 fn create_source(member: u16, gateway: u16) -> Source {
@@ -104,4 +104,27 @@ fn rotations_and_forgeries_build_few_tables_and_keep_one() {
     let expected = usize::from(verifier.backend.is_some());
     assert_eq!(verifier.get_counts().built_table_count, 4 * expected);
     assert_eq!(verifier.state.lock().tables.count_tables(), expected);
+}
+
+#[test]
+fn previous_secret_cannot_sign_for_a_rotated_key() {
+    let (verifier, source) = (Verifier::default(), create_source(0, 0));
+    for _ in 0..SIGNATURES_BEFORE_TABLE {
+        assert_eq!(verifier.verify_signatures(&[sign_with_scalar(2, 2)], &[source]), [true]);
+    }
+    assert_eq!(verifier.get_counts().built_table_count, usize::from(verifier.backend.is_some()));
+    let items = [sign_with_scalar(3, 2), sign_with_scalar(3, 3), sign_with_scalar(2, 2)];
+    assert_eq!(verifier.verify_signatures(&items, &[source; 3]), [false, true, true]);
+}
+
+/// Another thread can record the new key while the table of the previous key is being built.
+#[test]
+fn table_that_is_built_during_a_rotation_is_discarded() {
+    let (mut cache, signer) = (TableCache::default(), create_source(0, 0).signer);
+    let [previous_key, new_key] = [0, 1].map(|key_seed| sign_digest(key_seed, true).0);
+    (0..SIGNATURES_BEFORE_TABLE).for_each(|_| cache.record_signature(signer, previous_key));
+    let table = KeyTable::build(cache.reserve_table(signer).unwrap()).unwrap();
+    cache.record_signature(signer, new_key);
+    cache.insert_table(signer, table);
+    assert_eq!(cache.count_tables(), 0);
 }
