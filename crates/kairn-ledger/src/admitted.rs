@@ -190,8 +190,8 @@ pub(crate) enum Effect {
     /// A submitter's group. The outcome tells which rows were accepted.
     Trades(MemberId, PreparedGroup),
     Rows(Box<AdmittedRows>),
-    /// From rules 6: whether the member's node implements the active rules.
-    SetUpgraded(MemberId, bool),
+    /// From rules 6: the member's node implements the active rules.
+    SetUpgraded(MemberId),
     /// The signing keys of new members, in order of id.
     AdmitMembers {
         keys: Vec<PublicKey>,

@@ -332,7 +332,7 @@ fn decode_payload(
         }
         Command::InstructTrades(items) => {
             id_lookups.extend(items.iter().filter_map(|(reference, _)| match *reference {
-                TradeReference::Id(date, key) => Some(table.insert(date, key)),
+                TradeReference::Id(date, id) => Some(table.insert(date, id.compute_key())),
                 TradeReference::Number(_) => None,
             }));
             &[]

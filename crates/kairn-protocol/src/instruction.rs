@@ -5,12 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RequestVersion, TermsDigest, TradeDate, TradeKey, TradeNumber};
+use crate::{RequestVersion, TermsDigest, TradeDate, TradeId, TradeNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TradeReference {
-    /// Finds a trade of the retention window, and otherwise names one that is not accepted yet.
-    Id(TradeDate, TradeKey),
+    /// Finds a trade of the retention window, and otherwise names one that is not accepted yet. It has the
+    /// id and not its key, because a key could name a record that the index derives for another purpose.
+    Id(TradeDate, TradeId),
     /// Finds an unsettled trade of any age.
     Number(TradeNumber),
 }

@@ -62,7 +62,7 @@ pub struct TermsRow<Id> {
     pub version: RequestVersion,
     /// Whether the submitter holds the trade.
     pub is_held: bool,
-    /// Whether the row leaves a counterparty's trade with other terms undisputed.
+    /// Whether the row leaves a counterparty's trade with other terms undisputed. Its id may then be padded.
     pub ignores_conflict: bool,
 }
 

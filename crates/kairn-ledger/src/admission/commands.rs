@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
     Agreement, AssetAmount, AssetId, BatchAuthorisation, Capability, Command, Deposit, IssuerId,
-    MemberId, NodeEpoch, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit, Rejection,
-    RequestVersion, Rules, is_valid_deposit_reference,
+    MemberId, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit, Rejection, RequestVersion,
+    Rules, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
-use super::{Admission, entry_index::EntryIndex, intake::TradeStream};
+use super::{Admission, entry_index::EntryIndex};
 use crate::{
     Directory,
     admitted::{Action, BoundDeposit, Effect, Request},
@@ -124,17 +124,18 @@ impl Admission {
             }
             Command::ReportRules { version } => {
                 self.report_member_rules(member, version)?;
-                let is_upgraded = Rules::new(version).includes(self.get_active_rules());
-                let effect = self.intake.as_ref().map(|_| Effect::SetUpgraded(member, is_upgraded));
-                return Ok(decide_done(effect.unwrap_or(Effect::None)));
+                // A later report of earlier rules parks nothing: any member could make replicas scan all trades.
+                let is_upgraded =
+                    self.intake.is_some() && Rules::new(version).includes(self.get_active_rules());
+                return Ok(decide_done(if is_upgraded {
+                    Effect::SetUpgraded(member)
+                } else {
+                    Effect::None
+                }));
             }
             Command::ClaimEpoch { node, is_promoted, .. } => {
-                match &mut self.intake {
-                    Some(intake) => {
-                        intake.streams[member.to_index()] =
-                            Arc::new(TradeStream::new(NodeEpoch::from_sequence(sequence)));
-                    }
-                    None => self.legacy.refused_groups.fence_sequences(member, sequence),
+                if self.intake.is_none() {
+                    self.legacy.refused_groups.fence_sequences(member, sequence);
                 }
                 self.set_active_node(member, node, is_promoted);
                 return Ok(decide_done(Effect::None));

@@ -4,10 +4,15 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Command, CommandStream, MemberId, NodeEpoch, Outcome, Principal, Receipt, Refusal, Rejection,
-    RequestVersion, RowResult, RowResults,
+    RowResult, RowResults,
 };
 
-use super::{Admission, entry_index::EntryIndex, intake::GroupRules};
+use super::{
+    Admission,
+    entry_index::EntryIndex,
+    intake::{GroupRules, TradeStream},
+    order::check_version,
+};
 use crate::{
     admitted::{AdmittedRows, Effect},
     prepare::{Payload, PreparedCommand},
@@ -40,6 +45,14 @@ impl Admission {
             None
         } else {
             Some(Refusal::OutOfOrder { next_sequence })
+        }
+    }
+
+    /// Follows the use of a control `sequence`. A claim begins its epoch even if it is rejected.
+    pub(super) fn update_trade_epoch(&mut self, member: MemberId, sequence: u64) {
+        let epoch = NodeEpoch::from_sequence(sequence);
+        if sequence == epoch.claim_sequence() {
+            self.get_intake_mut().streams[member.to_index()] = Arc::new(TradeStream::new(epoch));
         }
     }
 
@@ -85,7 +98,7 @@ impl Admission {
         command: &mut PreparedCommand,
         index: &mut EntryIndex,
     ) -> (Outcome, Effect) {
-        let (outcome, effect) = match self.admit_rows(submitter, command.take_payload(), index) {
+        let (outcome, effect) = match self.admit_rows(submitter, command, index) {
             Ok((results, rows)) => {
                 (Outcome::Applied(Receipt::Rows(results)), Effect::Rows(Box::new(rows)))
             }
@@ -99,14 +112,16 @@ impl Admission {
     fn admit_rows(
         &mut self,
         submitter: MemberId,
-        payload: Result<Payload, Rejection>,
+        command: &mut PreparedCommand,
         index: &mut EntryIndex,
     ) -> Result<(RowResults, AdmittedRows), Rejection> {
-        let Payload::Rows(group) = payload? else {
-            return Err(Rejection::Invalid("the trade stream takes only SubmitRows".to_owned()));
+        let (Payload::Rows(group), true) = (command.take_payload()?, command.signed.is_tagged())
+        else {
+            let cause = "the trade stream takes only SubmitRows, in a tagged payload";
+            return Err(Rejection::Invalid(cause.to_owned()));
         };
         self.check_history_epoch(group.history_epoch)?;
-        self.check_version(submitter, group.highest_version)?;
+        check_version(group.highest_version, command.signed.sequence)?;
         let first_number = self.get_next_trade_number();
         let rules = GroupRules {
             submitter,
@@ -123,20 +138,5 @@ impl Admission {
             RowResults::new(first_number, &results),
             AdmittedRows { submitter, group, results, changes },
         ))
-    }
-
-    /// A version of a later epoch would override the requests of every node until that epoch.
-    pub(super) fn check_version(
-        &self,
-        member: MemberId,
-        version: RequestVersion,
-    ) -> Result<(), Rejection> {
-        let (epoch, active_epoch) = (version.epoch(), self.get_active_epoch(member));
-        if epoch > active_epoch {
-            let cause =
-                format!("the version has node epoch {epoch}, expected at most {active_epoch}");
-            return Err(Rejection::Invalid(cause));
-        }
-        Ok(())
     }
 }

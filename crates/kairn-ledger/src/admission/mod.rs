@@ -21,7 +21,8 @@ use std::{
 use kairn_protocol::{
     Agreement, Capability, CertificateChain, Command, CommandStream, Genesis, HistoryEpoch,
     HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome, PipelineState,
-    Principal, Receipt, Rejection, Rules, TradeDate, TradeKey, TradeNumber, TradeRecord,
+    Principal, Receipt, Rejection, RequestVersion, Rules, TradeDate, TradeKey, TradeNumber,
+    TradeRecord,
 };
 
 use self::{
@@ -30,7 +31,7 @@ use self::{
     intake::TradeIntake,
     legacy::{Exposure, LegacyIntake, StoredAcks},
     nodes::MemberNode,
-    order::CommandOrder,
+    order::{CommandOrder, check_version},
     signers::{Signers, StoredResult},
     terms::compute_accepted_dates,
 };
@@ -236,8 +237,8 @@ impl Admission {
 
         let payload = command.payload.and_then(|payload| {
             self.check_history_epoch(payload.get_history_epoch())?;
-            if let (Some(member), Payload::Other(other)) = (ordered_member, &payload) {
-                other.version.map_or(Ok(()), |version| self.check_version(member, version))?;
+            if ordered_member.is_some() {
+                check_version(RequestVersion(version), sequence)?;
             }
             Ok(payload)
         });
@@ -268,6 +269,9 @@ impl Admission {
             _ => StoredResult::Deferred,
         };
         self.signers.store_result(signer, sequence, digest, stored_result);
+        if let Some(member) = ordered_member {
+            self.update_trade_epoch(member, sequence);
+        }
         admit(command.signed, action)
     }
 

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, Rejection, ReplicaId};
+use kairn_protocol::{
+    AssetId, Command, GatewayId, MemberId, NodeEpoch, Principal, Rejection, ReplicaId,
+    RequestVersion,
+};
 use serde::{Deserialize, Serialize};
 
 /// A setting that commands replace. `Settlement` orders holds and batch authorisations itself.
@@ -92,4 +95,15 @@ impl CommandOrder {
             *highest = sequence.max(*highest);
         }
     }
+}
+
+/// A version of a later epoch than the command's `sequence` would override the requests of every node until
+/// that epoch.
+pub(super) fn check_version(version: RequestVersion, sequence: u64) -> Result<(), Rejection> {
+    let (epoch, active_epoch) = (version.epoch(), NodeEpoch::from_sequence(sequence));
+    if epoch > active_epoch {
+        let cause = format!("the version has node epoch {epoch}, expected at most {active_epoch}");
+        return Err(Rejection::Invalid(cause));
+    }
+    Ok(())
 }

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kairn_protocol::{
-    AssetId, Capability, MemberId, Trade, TradeDate, TradeKey, TradeRecord, TradeRejection,
-    TradeTerms, limits::MAX_AMOUNT,
+    AssetId, Capability, MemberId, Trade, TradeDate, TradeId, TradeKey, TradeRecord,
+    TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::Directory;
@@ -42,6 +42,12 @@ pub(super) fn check_terms(
     } else {
         Ok(())
     }
+}
+
+/// A padded id would make a second trade of a repeated row.
+#[inline]
+pub(super) fn is_padded(trade_id: &TradeId) -> bool {
+    matches!(trade_id.as_bytes(), [b' ', ..] | [.., b' '])
 }
 
 /// Returns the index record of `trade`. `summary` is its [`TradeKey::summarize_terms`].

@@ -27,11 +27,12 @@ impl TradeIntake {
         let routed = items.iter().map(|&(reference, instruction)| {
             let number = match reference {
                 TradeReference::Number(number) => number,
-                TradeReference::Id(date, key) => {
+                TradeReference::Id(date, _) => {
                     let lookup_index = *lookup_indexes.next().expect("each id has a lookup");
                     // Replicas drop expired dates at different times, so none may use a match from one.
                     let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&date);
-                    match index.find_member_trade(lookup_index, party).filter(|_| is_indexed) {
+                    let record = is_indexed.then(|| index.find_member_trade(lookup_index, party));
+                    match record.flatten() {
                         Some(record) => record.number,
                         None if !accepted_dates.contains(&date) => {
                             return RoutedInstruction::Decided(
@@ -39,14 +40,17 @@ impl TradeIntake {
                             );
                         }
                         None => {
-                            let outcome =
-                                self.instruct_id(party, (date, key), instruction, version);
+                            let id = (date, index.get_trade_key(lookup_index));
+                            let outcome = self.instruct_id(party, id, instruction, version);
                             return RoutedInstruction::Decided(outcome);
                         }
                     }
                 }
             };
             hand_overs.extend(self.unmatched.hand_over_trade(number, party));
+            if instruction == TradeInstruction::Cancel {
+                self.unmatched.remove_cancelled_trade(number, party);
+            }
             RoutedInstruction::Forwarded(PartyInstruction { number, party, instruction, version })
         });
         let routed = routed.collect();

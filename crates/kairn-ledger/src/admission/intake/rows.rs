@@ -13,7 +13,7 @@ use crate::{
     Directory,
     admission::{
         entry_index::EntryIndex,
-        terms::{PAIR_QUOTA_DIVISOR, check_terms, create_record},
+        terms::{PAIR_QUOTA_DIVISOR, check_terms, create_record, is_padded},
     },
     book_change::{BookChange, PartyInstruction, PartyRecords, SubmittedTrade},
     index_keys::is_party,
@@ -171,6 +171,9 @@ impl Submission<'_> {
             [submitter, counterparty].map(|member| self.intake.id_records.get_record(member, id));
         if own_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
             return Err(TradeRejection::Withdrawn);
+        }
+        if !row.ignores_conflict && is_padded(&row.trade_id) {
+            return Err(TradeRejection::PaddedTradeId);
         }
         if directory.is_suspended(submitter) || directory.is_suspended(counterparty) {
             return Err(TradeRejection::MemberSuspended);

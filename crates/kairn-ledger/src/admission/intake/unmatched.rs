@@ -113,6 +113,13 @@ impl UnmatchedTrades {
         Some(change)
     }
 
+    /// Follows [`Self::hand_over_trade`] for a cancellation of `party`, which is complete if that is the submitter.
+    pub(super) fn remove_cancelled_trade(&mut self, number: TradeNumber, party: MemberId) {
+        if self.trades.get(number).is_some_and(|it| it.to_trade(number).get_parties()[0] == party) {
+            self.trades.remove(number);
+        }
+    }
+
     pub(super) fn hand_over_excess(&mut self, changes: &mut Vec<BookChange>) {
         if let Some(excess_count @ 1..) = self.trades.len().checked_sub(MAX_TRADES) {
             let numbers = self.trades.iter().map(|(number, _)| number).take(excess_count);

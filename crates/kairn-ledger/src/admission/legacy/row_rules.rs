@@ -9,7 +9,7 @@ use crate::{
     Directory,
     admission::{
         entry_index::EntryIndex,
-        terms::{check_terms, create_record},
+        terms::{check_terms, create_record, is_padded},
     },
     prepare::PreparedRow,
 };
@@ -65,7 +65,7 @@ impl RowRules {
         if self.adds_no_trade || mark.is_withdrawn {
             return Err(TradeRejection::Withdrawn);
         }
-        if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
+        if self.rejects_padded_ids && is_padded(&row.trade_id) {
             return Err(TradeRejection::PaddedTradeId);
         }
         if directory.is_suspended(self.submitter) || directory.is_suspended(terms.counterparty) {

@@ -83,8 +83,8 @@ impl CurrentSettlement {
                 events.push(member.into(), &Event::SuspensionChanged { is_suspended });
                 self.update_availability(member, events);
             }
-            Effect::SetUpgraded(member, is_upgraded) => {
-                self.members[member.to_index()].is_outdated = !is_upgraded;
+            Effect::SetUpgraded(member) => {
+                self.members[member.to_index()].is_outdated = false;
                 self.update_availability(member, events);
             }
             Effect::ReportReady(member) => self.members[member.to_index()].is_absent = false,

@@ -41,9 +41,14 @@ impl CurrentSettlement {
         version: u64,
         increments: &[AssetAmount],
     ) -> Result<(), Rejection> {
-        self.register.accounts[member.to_index()].raise_standing_caps(increments)?;
+        let account = &mut self.register.accounts[member.to_index()];
+        let cap_increases = &mut self.members[member.to_index()].cap_increases;
+        for &AssetAmount { asset, .. } in increments {
+            cap_increases.remove_drawn_amounts(asset, account.standing_caps.get(asset));
+        }
+        account.raise_standing_caps(increments)?;
         for increment in increments.iter().filter(|increment| increment.amount > 0) {
-            self.members[member.to_index()].cap_increases.add_increase(version, *increment);
+            cap_increases.add_increase(version, *increment);
             self.book.backlog_mut().note_cover_change(member, increment.asset);
         }
         Ok(())

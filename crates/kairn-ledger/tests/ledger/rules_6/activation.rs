@@ -90,11 +90,11 @@ fn pending_trades_keep_their_holds_matches_and_limits_and_wait_for_both_upgrades
     market.settle_batch(batch_id);
     let collecting = add_positional_trade(&mut market, "COLLECTING", PURCHASE);
     apply_positional(&mut market, bob, Command::Hold { trade: held });
-    let TradeReference::Id(date, key) = build_id("QUEUED") else { unreachable!() };
+    let id = (TODAY, TradeId::new(b"QUEUED").unwrap().compute_key());
     apply_positional(
         &mut market,
         alice,
-        Command::InstructId { instruction: Instruction::Hold, id: (date, key) },
+        Command::InstructId { instruction: Instruction::Hold, id },
     );
     for signer in [alice, bob] {
         apply_positional(&mut market, signer, Command::Cancel { trade: cancelled });
@@ -192,4 +192,14 @@ fn activation_needs_active_rules_5() {
     let mut market = build_earlier_market(4);
     let activation = Command::ActivateRules { version: RULES.version(), first_batch: BatchId(1) };
     assert_invalid(market.submit(&sign_positional(&market, Principal::Operator, &activation)));
+}
+
+#[test]
+fn report_of_earlier_rules_does_not_park_the_trades_of_an_upgraded_member() {
+    let mut market = Market::new(2, AgreementMode::Trusted).fund_members();
+    let number = market.add_trade(ALICE, "T", PURCHASE);
+    assert_eq!(market.send(BOB, 1, Command::ReportRules { version: 5 }), DONE);
+    assert_eq!(market.list_events(ALICE), []);
+    market.run_batch();
+    assert!(market.is_settled(number));
 }

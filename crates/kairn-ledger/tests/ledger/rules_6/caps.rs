@@ -59,3 +59,19 @@ fn stop_of_funding_withdraws_an_automatic_answer_and_funding_waits_for_an_absent
     market.answer_call(BOB, batch_id, 0, Vec::new());
     assert!(market.ledger.is_funding_ready());
 }
+
+#[test]
+fn revocation_takes_a_delayed_increase_that_arrived_after_a_later_one_was_drawn() {
+    let mut market = Market::new(2, AgreementMode::Trusted).fund_members();
+    assert_eq!(market.send(ALICE, 3, build_increase(5_000)), DONE);
+    let number = market.add_trade(ALICE, "T", build_purchase(BOB, BOND, 1, 4_900));
+    let batch_id = market.freeze_batch();
+    market.answer_call(BOB, batch_id, 0, Vec::new());
+    market.settle_batch(batch_id);
+    assert!(market.is_settled(number));
+
+    assert_eq!(market.send(ALICE, 1, build_increase(1_000)), DONE);
+    let revoked = market.send(ALICE, 2, Command::Revoke { asset: CASH });
+    assert_eq!(revoked, Outcome::Applied(Receipt::Revoked { amount: 1_000 }));
+    assert_eq!(market.get_standing_cap(ALICE, CASH), 100);
+}

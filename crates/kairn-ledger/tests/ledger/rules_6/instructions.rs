@@ -174,3 +174,30 @@ fn another_members_trade_gets_the_answer_of_one_that_does_not_exist() {
         }
     }
 }
+
+/// The index has further records for the later trade with an id, and keeps request keys under `PERMANENT_DATE`.
+#[test]
+fn id_finds_only_the_signers_trade_and_nothing_on_the_date_of_request_keys() {
+    let mut market = Market::new(5, AgreementMode::Trusted);
+    let first = market.add_trade(ALICE, "T", PURCHASE);
+    let second = market.add_trade(CAROL, "T", TradeTerms { counterparty: MemberId(3), ..PURCHASE });
+    let permanent = TradeReference::Id(PERMANENT_DATE, TradeId::new(b"T").unwrap());
+    let command = Command::InstructTrades(vec![(build_id("T"), Hold), (permanent, Hold)]);
+    let fields = CommandFields {
+        request_key: Some(RequestKey::new(b"key", &1)),
+        ..CommandFields::default()
+    };
+    for (member, expected) in [
+        (BOB, InstructionOutcome::Applied(first)),
+        (CAROL, InstructionOutcome::Applied(second)),
+        (MemberId(4), InstructionOutcome::Recorded),
+    ] {
+        assert_eq!(
+            market.execute(Principal::Member(member), &command, &fields),
+            Outcome::Applied(Receipt::InstructionOutcomes(vec![
+                expected,
+                InstructionOutcome::DateOutsideWindow
+            ]))
+        );
+    }
+}

@@ -115,3 +115,28 @@ fn row_with_optional_terms_is_rejected_and_leaves_its_id_free() {
     );
     market.add_trade(ALICE, "T", PURCHASE);
 }
+
+#[test]
+fn padded_id_is_rejected_unless_the_row_ignores_conflicts() {
+    let mut market = Market::new(2, AgreementMode::Trusted);
+    market.add_trade(ALICE, "T", PURCHASE);
+    for trade_id in ["T ", " T"] {
+        let result = market.submit_row(BOB, build_row(trade_id, SALE));
+        assert_eq!(result, RowResult::Rejected(TradeRejection::PaddedTradeId));
+    }
+    let row = TermsRow { ignores_conflict: true, ..build_row("T ", SALE) };
+    get_accepted_number(market.submit_row(BOB, row));
+}
+
+#[test]
+fn no_match_is_expected_for_a_cancelled_trade() {
+    let mut market = Market::new(2, AgreementMode::Matched);
+    let number = market.add_trade(ALICE, "T", PURCHASE);
+    for (party, is_expected) in [(BOB, true), (ALICE, false)] {
+        market.instruct(party, 2, build_id("T"), TradeInstruction::Cancel);
+        assert_eq!(market.ledger.admission().is_match_expected(number), is_expected);
+    }
+    market.run_batch();
+    market.run_batch();
+    assert_eq!(market.observer.cancelled, [number].into());
+}

@@ -2,6 +2,7 @@
 
 mod activation;
 mod caps;
+mod fuzz;
 mod instructions;
 mod matching;
 mod network;

@@ -13,7 +13,7 @@ pub fn build_row(trade_id: &str, terms: TradeTerms) -> TermsRow<TradeId> {
 }
 
 pub fn build_id(trade_id: &str) -> TradeReference {
-    TradeReference::Id(TODAY, TradeId::new(trade_id.as_bytes()).unwrap().compute_key())
+    TradeReference::Id(TODAY, TradeId::new(trade_id.as_bytes()).unwrap())
 }
 
 /// Returns a row that matches `number`, which `party` knows under `trade_id` and `terms`.

@@ -134,3 +134,39 @@ fn setting_follows_the_version_of_its_request_and_not_its_arrival() {
         [RowResult::Rejected(TradeRejection::NoAgreement)]
     );
 }
+
+#[test]
+fn claim_starts_the_trade_stream_of_its_epoch_even_if_it_is_rejected() {
+    let version = Some(RequestVersion::new(NodeEpoch(1), 0));
+    for (history_epoch, expected) in
+        [(None, DONE), (Some(HistoryEpochId(9)), Outcome::Rejected(Rejection::WrongHistoryEpoch))]
+    {
+        let mut market = Market::new(2, AgreementMode::Trusted);
+        let claim = Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: 1 };
+        let fields = CommandFields { history_epoch, version, request_key: None };
+        let sequence = NodeEpoch(1).claim_sequence();
+        let outcome =
+            market.submit(&market.sign(Principal::Member(ALICE), sequence, &claim, &fields));
+        assert_eq!(
+            (outcome, market.ledger.admission().get_stream_sequence(ALICE, CommandStream::Trades)),
+            (expected, Some(CommandStream::Trades.compute_first_sequence(NodeEpoch(1))))
+        );
+    }
+}
+
+/// `SignedCommand::is_trade_group`, by which a leader holds back trades, does not recognise it.
+#[test]
+fn group_in_a_positional_payload_is_rejected() {
+    let mut market = Market::new(2, AgreementMode::Trusted);
+    let row = Row::Terms(build_row("T", build_purchase(BOB, BOND, 1, 1)));
+    let tagged = market.sign_rows(ALICE, 0, 0, &[row]);
+    let signed = SignedCommand::sign(
+        market.ledger.admission().directory().network_id(),
+        tagged.signer,
+        tagged.sequence,
+        &tagged.decode_command().unwrap(),
+        &derive_key(tagged.signer),
+    );
+    assert!(!signed.is_trade_group());
+    assert_invalid(market.submit(&signed));
+}
