@@ -30,7 +30,7 @@ row ──▶ accepted ──▶ unmatched ── match ──▶ | ──▶ pa
 - Only eligible trades reach netting. A trade *joins* the batch that is collecting when it becomes eligible. Its *age* is the first batch that it joined, and a hold does not reset that.
 - A parked trade is in no funding call and no queue, and costs a batch nothing.
 - An eligible trade can be parked again until `CloseFunding` selects it. If its batch has frozen, the frozen positions stay, and the close withdraws it.
-- A cancellation takes effect when it is complete. The statement of the batch that is then collecting lists it.
+- A cancellation takes effect when it is complete. The next statement after that of the accepting batch lists it.
 
 **Calls and statements keep their types.** A call lists the batch's own trades that are not in it, and the earlier ones that join it. A statement keeps its rule: each trade that the batch
 accepted, or that is in `retried`, has settled unless `rolled` lists it. So the batch that accepts a parked trade lists it once, with its reason, and no later batch does. The member API's `settled` event, the daily
@@ -95,7 +95,7 @@ records to a file, it keeps those in memory for which `Admission::is_match_expec
   a duplicate in the index, and `Settlement` compares the whole terms. `RequireMatch`, and the unmatched trades of rules 5, use the same path. A trade that was handed over for an instruction keeps its table entry, so its match still reads no file.
 - **Events.** The first submitter learns from its own result that the trade is unmatched, and the counterparty from the trade's event. A match is one notice of numbers to the first submitter.
 - A match between `Freeze` and `CloseFunding` now joins the next batch. In return, no funding call has a trade that may not be matched.
-- **The default agreement** covers each submitter for which the member has set none. It is always matched. An explicit revocation overrides it, also one from earlier rules.
+- **The default agreement** covers each submitter for which the member has set none. It is always matched. An explicit revocation overrides it, also one from rules 4 or 5.
 
 Keeping only the index's 64-bit summary of an unmatched trade, and taking the terms from the second submission, would save the table. It was rejected because the second party would then choose the terms, behind a 63-bit hash.
 
@@ -104,7 +104,7 @@ Keeping only the index's 64-bit summary of an unmatched trade, and taking the te
 Each request of a back office has a **version**: its order token, which is the node epoch and a counter. A request without a token gets one on arrival. Commands carry it, and a group carries one for each run of rows. The
 ledger keeps the highest version of each setting, so the result does not depend on the order of arrival, on the stream, or on which node sent it.
 
-One command holds, releases, disputes or cancels a list of trades. Each is named by its number if the node knows it, and otherwise by its date and key. A number also finds a trade whose date has left the index.
+One command holds, releases, disputes or cancels a list of trades. Each is named by its number if the node knows it, and otherwise by its date and id. A number also finds a trade whose date has left the index.
 
 The **instruction record** of a party and trade has these fields. `Admission` keeps it by date and key until the trade is accepted, and `Settlement` by number until the trade is final.
 
@@ -186,6 +186,41 @@ successive snapshots share, and its history keeps the new rows.
 | A quota refuses a whole group. | It defers single rows. | One counterparty's quota delays no other. |
 | Members upgrade at any time. | They switch at the activation. | One outbox, without the bugs of the old one. |
 
+## The independent check
+
+An engineer who wrote none of the ledger's rules 6 read it behind each promise, and tested it through its public interface. Reading found every defect below, and each was reproduced by a test that failed before its fix.
+The random tests (`tests/ledger/rules_6/fuzz.rs`, 1,500 seeds, and 1,000 of the audit's histories) found no further one in the ledger.
+
+| Defect | Fix |
+|---|---|
+| Any member could panic every replica with one command: an instruction that named the index record of its own request key. | An instruction names the id, not its key. The date is checked before the lookup. |
+| An instruction could name a party key of the index, and so find a trade under an id that it does not have. No auditor could have explained that outcome. | The same change. It costs up to 37 bytes an item, and a hash off the ledger's threads. Neither command can be written any more, so only the date has a regression test. |
+| A revocation left a delayed increase in place, if a later increase had been drawn before it arrived. Increases of 5,000 (version 3), a debit of 4,900, 1,000 (version 1) and a revocation (version 2) left 1,100 instead of 100. | An increase first removes what debits have drawn from the others. |
+| `T ` was accepted beside `T`, so a padded repeat settled twice. Rules 4 and 5 reject it. | `PaddedTradeId`, unless the row ignores conflicts, as before. |
+| A claim with a version of its own epoch was rejected. A rejected claim began its epoch but not that epoch's trade stream, so no group of the member could apply. | A version is compared with the command's own epoch. Every claim that consumes its sequence starts the stream. |
+| By reporting rules 5 and 6 in turn, a member made every replica scan all eligible trades, and notify all members, for about 200 bytes. | Only the first report of rules 6 changes availability. |
+| A group in a positional payload applied, although `is_trade_group`, by which a leader holds back trades, does not recognise it. | It is rejected. |
+| A cancelled trade counted as pending for ten minutes, through `is_match_expected`. | Its submitter's cancellation removes it from the table. |
+| Under rules 5, the auditor took a tagged `ClaimEpoch`, which the ledger cannot decode, for a claim, so any member could make an audit fail. | It decodes a payload under the active rules. |
+
+Under rules 1 to 5, the new payloads behave as in release 0.6.0. The fuzz generator wrote 200 logs of 600 entries, 40 for each version, with 45,034 tagged payloads. The ledgers of both releases replayed them, once, and
+had equal outcomes, events and snapshots after every entry.
+
+These remain:
+
+- Rules 1 to 3 do not record whether an agreement was revoked or never set, so a default agreement covers such a submitter. It is matched, so it binds nobody without a submission.
+- If a pair's unsettled value is at least 2^64 - 1 at the activation, its limit is charged an upper bound until the pair has no unsettled trade.
+- A deferral is recorded again with each row that it defers. A node that resends deferred rows while later groups for that counterparty are unread is deferred for ever, so the outbox must read those first.
+- A row with an invalid id and a date outside the window gets `InvalidTradeId`. Rules 5 test the date first.
+
+**The audit** recomputes the streams' order, each row's result, matches, instruction records, caps, eligibility, calls and statements. Of the close it checks every round of exclusion, rules 1 to 3, each blocker, and the number of transfers.
+
+- It does not check rules 4 and 5 of the close, a deferral's cause, or `backlog_digest`, which hashes the close's private decision.
+- No report says that a close was unfinished. The auditor skips rule 2 if the reported visits reach the least limit of completion, 2^22 and 16 for each new trade. That constant is in both crates.
+- A parked trade costs a batch nothing, and a waiting one is read only when it changes. But each batch reads the least debit of every blocking position, and the netted legs of each member that the first round did not exclude.
+  Reading only the positions whose cover changed would repeat the ledger's notes of changes, and a missing note is the defect that this check must find.
+- The audit's speed under rules 6 has not been measured.
+
 ## What is built
 
 No released build activates these rules: `Rules::NEWEST` is 5, so no replica reports them. The ledger's tests run them from a genesis, and across an activation.
@@ -196,5 +231,6 @@ No released build activates these rules: `Rules::NEWEST` is 5, so no replica rep
 | Ordered streams, deferrals, matching, instructions, versioned caps, the default agreement, the migration | built, in `kairn-ledger` |
 | The close, with calls, statements and snapshots | built, in `kairn-netting` and `kairn-ledger` |
 | The replica: final totals at `Settle`, the leader's order, dates, the refusal of old nodes, pinned index records, history tables, snapshot pages in files | not built |
-| The member's books and outbox, the auditor, the checker, scenarios | not built |
+| The audit, with the activation | built, in `kairn-audit` |
+| The member's books and outbox, the checker, scenarios | not built |
 | Statement bodies at `CloseFunding`, the lease, the business day, asset servicing | not built. A row with optional terms is rejected. |

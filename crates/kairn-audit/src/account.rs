@@ -1,7 +1,12 @@
 //! One member's balances and standing caps, and the netting of its trades.
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, BacklogSummary, BlockHasher, Digest, MemberId, Position, Trade};
+use kairn_protocol::{
+    AssetAmount, AssetId, BacklogSummary, BlockHasher, Digest, MemberId, Position, Trade,
+};
+
+/// A revocation also takes those later increases of a cap that precede its last this many.
+const MAX_CAP_INCREASES: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holding {
@@ -12,6 +17,9 @@ pub(crate) struct Holding {
 
 pub(crate) struct Account {
     pub(crate) holdings: HashMap<AssetId, Holding>,
+    /// From rules 6: the version and the undrawn amount of each standing cap's increases, in ascending order
+    /// of version. The rest of the cap is older than all of them.
+    pub(crate) cap_increases: HashMap<AssetId, Vec<(u64, u64)>>,
     pub(crate) movements_digest: Digest,
     /// The hash of the member's trades in the collecting batch.
     pub(crate) trade_hasher: BlockHasher,
@@ -29,6 +37,7 @@ impl Account {
     pub(crate) fn new() -> Self {
         Self {
             holdings: HashMap::new(),
+            cap_increases: HashMap::new(),
             movements_digest: Digest::ZERO,
             trade_hasher: BlockHasher::default(),
             is_absent: false,
@@ -36,6 +45,49 @@ impl Account {
             is_recovering: false,
             backlog: BacklogSummary::default(),
         }
+    }
+
+    /// `version` is `None` before rules 6.
+    pub(crate) fn raise_standing_cap(
+        &mut self,
+        AssetAmount { asset, amount }: AssetAmount,
+        version: Option<u64>,
+    ) {
+        self.get_holding_mut(asset).standing_cap += amount;
+        if let Some(version) = version.filter(|_| amount > 0) {
+            let increases = self.cap_increases.entry(asset).or_default();
+            increases.insert(increases.partition_point(|it| it.0 <= version), (version, amount));
+            if increases.len() > MAX_CAP_INCREASES {
+                increases.remove(0);
+            }
+        }
+    }
+
+    /// Draws the oldest increases first.
+    pub(crate) fn draw_standing_cap(&mut self, AssetAmount { asset, amount }: AssetAmount) {
+        self.get_holding_mut(asset).standing_cap -= amount;
+        let mut remaining = self.get_holding(asset).standing_cap;
+        if let Some(increases) = self.cap_increases.get_mut(&asset) {
+            for (_, undrawn) in increases.iter_mut().rev() {
+                *undrawn = remaining.min(*undrawn);
+                remaining -= *undrawn;
+            }
+            increases.retain(|(_, undrawn)| *undrawn > 0);
+        }
+    }
+
+    /// Leaves only the increases after `version`, and returns the amount that it revoked.
+    pub(crate) fn revoke_standing_cap(&mut self, asset: AssetId, version: u64) -> u64 {
+        let kept_amount = self.cap_increases.get_mut(&asset).map_or(0, |increases| {
+            increases.retain(|it| it.0 > version);
+            increases.iter().map(|(_, undrawn)| undrawn).sum()
+        });
+        std::mem::replace(&mut self.get_holding_mut(asset).standing_cap, kept_amount) - kept_amount
+    }
+
+    pub(crate) fn revoke_standing_caps(&mut self) {
+        self.holdings.values_mut().for_each(|holding| holding.standing_cap = 0);
+        self.cap_increases.clear();
     }
 
     pub(crate) fn has_standing_cap(&self) -> bool {

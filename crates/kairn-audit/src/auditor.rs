@@ -1,27 +1,31 @@
 //! The recomputed state of a network, and the loop that replays one chunk onto it.
 
+use std::collections::VecDeque;
+
 use hashbrown::HashMap;
 use kairn_protocol::{
-    AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, HistoryEpochId, LogIndex,
-    MemberId, Rules, StreamId, TradeId,
+    AssetId, BatchId, BatchReport, Capability, CertificateChain, Command, Digest, Genesis,
+    HistoryEpochId, LogIndex, Rules, StreamId, TradeId,
 };
 use serde::Serialize;
 
 use crate::{
     AuditError, TraceEntry, Violation, ViolationKind,
     account::Account,
+    agreements::Agreements,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
     clock::Clock,
-    close::{BacklogTotal, ClosedBatch},
+    current::Book,
     deferred::{DeferredChecks, DeferredCommand, run_jobs},
     deposits::DepositReferences,
     directory::Directory,
-    intake::Intake,
+    funding::FundingBatch,
+    legacy::LegacyState,
     order::CommandOrder,
-    pending::PendingTrades,
     request_keys::RequestKeys,
     schedule::Schedule,
     sequences::Sequences,
+    statement::Movements,
     trace::Trace,
     trade_ids::TradeIds,
     violation::{Check, require},
@@ -29,7 +33,7 @@ use crate::{
 };
 
 /// The ledger may implement newer rules than the auditor does.
-const NEWEST_AUDITED_RULES: Rules = Rules::new(5);
+const NEWEST_AUDITED_RULES: Rules = Rules::new(6);
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -112,15 +116,19 @@ pub struct Auditor {
     pub(crate) request_keys: RequestKeys,
     pub(crate) command_order: CommandOrder,
     pub(crate) deposit_references: DepositReferences,
-    pub(crate) intake: Intake,
+    pub(crate) agreements: Agreements,
     trade_ids: TradeIds,
-    pub(crate) pending: PendingTrades,
-    pub(crate) closed: Option<ClosedBatch>,
+    pub(crate) collecting_batch: BatchId,
+    /// The batches whose funding is open, oldest first.
+    pub(crate) funding_batches: VecDeque<FundingBatch>,
+    /// By member: what the batch whose funding has closed will move. Its debits are reserved.
+    pub(crate) reserved: Option<Vec<Movements>>,
+    /// The unsettled trades under rules 1 to 5, and from rules 6.
+    pub(crate) legacy: LegacyState,
+    pub(crate) book: Book,
     /// By member id.
     pub(crate) accounts: Vec<Account>,
     pub(crate) supplies: HashMap<AssetId, u64>,
-    /// The count and value of the trades that have rolled, by submitter and counterparty.
-    pub(crate) backlog: HashMap<(MemberId, MemberId), BacklogTotal>,
     pub(crate) summary: AuditSummary,
     pub(crate) trace: Trace,
 }
@@ -139,13 +147,15 @@ impl Auditor {
             request_keys: RequestKeys::default(),
             command_order: CommandOrder::default(),
             deposit_references: DepositReferences::default(),
-            intake: Intake::default(),
+            agreements: Agreements::default(),
             trade_ids: TradeIds::default(),
-            pending: PendingTrades::new(),
-            closed: None,
+            collecting_batch: BatchId::FIRST,
+            funding_batches: VecDeque::new(),
+            reserved: None,
+            legacy: LegacyState::default(),
+            book: Book::default(),
             accounts: Vec::new(),
             supplies: HashMap::new(),
-            backlog: HashMap::new(),
             summary: AuditSummary {
                 batch_count: 0,
                 settlement_digest: Digest::ZERO,
@@ -243,7 +253,12 @@ impl Auditor {
 
     /// Returns the rules that commands follow: those of the last frozen batch, or of the genesis.
     pub(crate) fn get_active_rules(&self) -> Rules {
-        self.schedule.get_rules(BatchId(self.pending.collecting_batch.0 - 1))
+        self.schedule.get_rules(BatchId(self.collecting_batch.0 - 1))
+    }
+
+    /// Returns whether rules 6 are active, so that `book` has the unsettled trades.
+    pub(crate) fn has_ordered_streams(&self) -> bool {
+        self.get_active_rules().has(Capability::OrderedStreams)
     }
 
     fn replay_chunk<'a>(
@@ -320,6 +335,8 @@ impl Auditor {
             has_future_date: false,
         });
         self.summary.command_count += 1;
-        self.sequences.consume_sequence(decoded, rules)
+        let is_claim =
+            matches!(self.decode_under_active_rules(decoded), Ok(Command::ClaimEpoch { .. }));
+        self.sequences.consume_sequence(command, is_claim, rules)
     }
 }

@@ -6,20 +6,21 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, HistoryEpochId,
-    LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId,
-    TradeAcks, TradeDate, TradeGroup, decode, decode_sequence, encode_into,
+    BatchId, BatchReport, Command, DecodeError, Digest, Event, EventFrame, HistoryEpoch,
+    HistoryEpochId, LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, RequestKey,
+    Row, StreamId, TradeAcks, TradeDate, TradeGroup, TradeId, TradeKey, decode, decode_sequence,
+    encode_into, limits::MAX_GROUP_TRADES,
 };
 
 use crate::{
     ViolationKind,
-    validation::count_rows,
     violation::{Check, require},
     workers::Workers,
 };
 
-/// The first byte of an encoded [`Event::TradeReceived`]. Variants keep their index for ever.
-const TRADE_RECEIVED_TAG: u8 = 0;
+/// The first bytes of an encoded [`Event::TradeReceived`] and [`Event::CounterpartySubmitted`]. Variants
+/// keep their index for ever.
+const TRADE_EVENT_TAGS: [u8; 2] = [0, 20];
 
 pub(crate) struct Input {
     pub(crate) log_index: LogIndex,
@@ -47,6 +48,10 @@ pub(crate) struct DecodedCommand {
     pub(crate) history_epoch: Option<HistoryEpochId>,
     /// Present for a well-formed trade group.
     pub(crate) row_count: Option<u32>,
+    /// By row of such a group. It is 0 for a row without a valid id.
+    pub(crate) row_keys: Vec<TradeKey>,
+    /// What orders the command against others of its subject: a member's version, or else the sequence.
+    pub(crate) version: u64,
 }
 
 impl DecodedCommand {
@@ -108,7 +113,7 @@ fn split_stream<'a>(
     for frame in pages.iter().flat_map(|page| decode_sequence::<EventFrame>(page)) {
         let EventFrame { log_index, event } = frame?;
         // Most events are these, and they are compared byte for byte, so they need no decoding.
-        if event.first() == Some(&TRADE_RECEIVED_TAG) {
+        if event.first().is_some_and(|tag| TRADE_EVENT_TAGS.contains(tag)) {
             frames.push_back((log_index, Some(event)));
             continue;
         }
@@ -139,28 +144,43 @@ fn split_stream<'a>(
 }
 
 fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
-    let parts = recorded.command.decode_parts();
-    let adds_no_trade = parts.as_ref().is_ok_and(|parts| parts.adds_no_trade);
-    let (command, request_key, holds_conflicts, history_epoch) = match parts {
-        Ok(parts) => {
-            (Some(parts.command), parts.request_key, parts.holds_conflicts, parts.history_epoch)
-        }
-        Err(_) => (None, None, false, None),
+    let parts = recorded.command.decode_parts().ok();
+    let compute_key = |prefix, suffix| {
+        TradeId::from_parts(prefix, suffix).map_or(TradeKey(0), |trade_id| trade_id.compute_key())
     };
-    let request_key = request_key.filter(|it| it.key != Digest::ZERO);
-    let row_count = match &command {
-        Some(Command::SubmitTrades(group)) => count_rows(group),
+    let row_keys = match parts.as_ref().map(|parts| &parts.command) {
+        Some(Command::SubmitTrades(group)) => {
+            list_row_keys(group.iter_rows(), |row| compute_key(&group.id_prefix, row.id_suffix))
+        }
+        Some(Command::SubmitRows(group)) => list_row_keys(group.iter_rows(), |row| match row {
+            Row::Terms(row) => compute_key(&group.id_prefix, row.id),
+            Row::Match { .. } => TradeKey(0),
+        }),
         _ => None,
     };
+    let (fields, is_member) =
+        (parts.as_ref(), matches!(recorded.command.signer, Principal::Member(_)));
     Box::new(DecodedCommand {
+        request_key: fields.and_then(|it| it.request_key).filter(|it| it.key != Digest::ZERO),
+        holds_conflicts: fields.is_some_and(|it| it.holds_conflicts),
+        adds_no_trade: fields.is_some_and(|it| it.adds_no_trade),
+        history_epoch: fields.and_then(|it| it.history_epoch),
+        version: (fields.and_then(|it| it.version).filter(|_| is_member))
+            .map_or(recorded.command.sequence, |version| version.0),
+        row_count: row_keys.as_ref().map(|keys| keys.len() as u32),
+        row_keys: row_keys.unwrap_or_default(),
+        command: parts.map(|parts| parts.command),
         recorded,
-        command,
-        request_key,
-        holds_conflicts,
-        adds_no_trade,
-        history_epoch,
-        row_count,
     })
+}
+
+/// Returns `None` if a row is malformed, or there are too many.
+fn list_row_keys<T>(
+    rows: impl Iterator<Item = Result<T, DecodeError>>,
+    compute_key: impl Fn(T) -> TradeKey,
+) -> Option<Vec<TradeKey>> {
+    let keys = rows.take(MAX_GROUP_TRADES + 1).map(|row| row.ok().map(&compute_key));
+    keys.collect::<Option<Vec<_>>>().filter(|keys| keys.len() <= MAX_GROUP_TRADES)
 }
 
 impl<'a> Streams<'a> {

@@ -7,10 +7,10 @@ use std::{
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, LogIndex, MemberId, Trade, TradeAck, TradeId, TradeNumber, TradeRejection,
+    BatchId, LogIndex, MemberId, Trade, TradeAck, TradeKey, TradeNumber, TradeRejection,
 };
 
-use crate::{Violation, ViolationKind, pending::get_parties};
+use crate::{Violation, ViolationKind, parties::get_parties};
 
 pub(crate) const CLAIM_BYTES: usize = 56;
 const CONFLICT: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
@@ -36,6 +36,8 @@ pub(crate) enum IdScope {
     /// The row fails a rule that precedes the one on the counterparty's trades.
     Submitter,
     BothParties,
+    /// The answer says only whether the submitter has a trade with the id: see [`Claim::from_existence`].
+    Existence,
 }
 
 /// Where a row is in the history.
@@ -49,6 +51,7 @@ pub(crate) struct RowOrigin {
 }
 
 /// One row's acknowledgement, with what identifies the row.
+#[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub(crate) key: [u64; 2],
     terms_hash: u64,
@@ -62,7 +65,7 @@ impl Claim {
     /// Returns `None` if `ack` does not depend on earlier trades.
     #[inline]
     pub(crate) fn new(
-        trade_id: &TradeId,
+        key: TradeKey,
         trade: &Trade,
         ack: TradeAck,
         scope: IdScope,
@@ -73,10 +76,16 @@ impl Claim {
         {
             return None;
         }
-        let key = trade_id.compute_key().0;
-        let (key, terms_hash) = ([key as u64, (key >> 64) as u64], hash_terms(trade));
+        let (key, terms_hash) = (split_key(key), hash_terms(trade));
         let counterparty = trade.to_terms(origin.submitter).counterparty;
         Some(Self { key, terms_hash, counterparty, ack, scope, origin })
+    }
+
+    /// Claims that the submitter of `origin` is party to a trade with `key`, or that it is not.
+    pub(crate) fn from_existence(key: TradeKey, has_trade: bool, origin: RowOrigin) -> Self {
+        let ack = if has_trade { CONFLICT } else { OUTSIDE_WINDOW };
+        let (counterparty, scope) = (origin.submitter, IdScope::Existence);
+        Self { key: split_key(key), terms_hash: 0, counterparty, ack, scope, origin }
     }
 
     #[inline]
@@ -109,7 +118,8 @@ impl Claim {
             _ => TradeAck::Rejected(CLAIMING_REJECTIONS[ack_value as usize]),
         };
         let scope =
-            [IdScope::Network, IdScope::Submitter, IdScope::BothParties][usize::from(kinds as u8)];
+            [IdScope::Network, IdScope::Submitter, IdScope::BothParties, IdScope::Existence]
+                [usize::from(kinds as u8)];
         let origin =
             RowOrigin { batch_id: BatchId(batch), log_index, submitter: MemberId(submitter), row };
         Self {
@@ -161,6 +171,12 @@ impl AcceptedTrades {
         };
         let row = row.into();
         let kind = match (expected, actual) {
+            _ if scope == IdScope::Existence => match expected.is_some() {
+                has_trade if has_trade == is_conflict(actual) => return Ok(()),
+                has_trade => {
+                    ViolationKind::WrongIdLookup { member: submitter, item: row, has_trade }
+                }
+            },
             (None, TradeAck::Accepted(number)) => {
                 let parties = [submitter, counterparty];
                 let accepted = AcceptedTrade { number, terms_hash, parties };
@@ -186,6 +202,11 @@ impl AcceptedTrades {
 #[inline]
 pub(crate) fn is_conflict(ack: TradeAck) -> bool {
     matches!(ack, CONFLICT | TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))
+}
+
+#[inline]
+fn split_key(key: TradeKey) -> [u64; 2] {
+    [key.0 as u64, (key.0 >> 64) as u64]
 }
 
 /// The hash has a random key, so a member cannot construct different terms with the same one.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{Capability, Genesis, Parameters, Rules, TradeDate};
+use kairn_protocol::{Capability, Genesis, PERMANENT_DATE, Parameters, Rules, TradeDate};
 
 /// From rules 5, a date keeps its ids for batch intervals of this sum after it could have lost them.
 const DROP_DELAY_MS: u64 = 21_600_000;
@@ -81,6 +81,11 @@ impl Clock {
         date >= self.retention_floor
             && !self.is_date_in_window(date)
             && self.traded_dates.contains(&date)
+    }
+
+    /// Returns whether the ledger looks up ids of `date`. It may be after the window.
+    pub(crate) fn is_date_indexed(&self, date: TradeDate) -> bool {
+        (self.retention_floor..PERMANENT_DATE).contains(&date)
     }
 
     pub(crate) fn is_date_in_window(&self, date: TradeDate) -> bool {

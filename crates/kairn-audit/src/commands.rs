@@ -4,8 +4,8 @@
 //! an unexplained event or a wrong statement.
 
 use kairn_protocol::{
-    AssetAmount, AuditorId, Capability, Command, Event, Instruction, IssuerId, MemberAdmission,
-    MemberId, Outcome, Principal, Receipt, SignedCommand, StreamId, extend_movements_digest,
+    Agreement, AgreementLimit, AuditorId, Capability, Command, Event, IssuerId, MemberAdmission,
+    MemberId, Outcome, Principal, Receipt, StreamId, extend_movements_digest,
 };
 
 use crate::{
@@ -24,7 +24,7 @@ impl Auditor {
         streams: &mut Streams<'a>,
         deferred: &mut DeferredChecks<'a>,
     ) -> Check {
-        let signed @ &SignedCommand { signer, sequence, .. } = &decoded.recorded.command;
+        let signer = decoded.recorded.command.signer;
         let rules = self.get_active_rules();
         let well_formed = self.validate_payload(decoded);
         let key_rejection = (rules.has(Capability::RequestKeys) && well_formed.is_ok())
@@ -40,16 +40,22 @@ impl Auditor {
         let command = well_formed?;
         self.validate_command(decoded, command)?;
         if rules.has(Capability::CommandOrder) {
-            self.command_order.record_command(signed, command);
+            self.command_order.record_command(decoded, command);
         }
         let expected = match (signer, command) {
             (_, Command::SubmitTrades(_)) => return self.replay_trades(decoded, streams, deferred),
+            (Principal::Member(member), Command::SubmitRows(group)) => {
+                return self.replay_rows(member, decoded, group, streams, deferred);
+            }
             (_, Command::ReportRules { version }) => {
                 self.directory.reported_rules.insert(signer, *version);
-                Receipt::Done
-            }
-            (_, Command::Fence) => {
-                self.sequences.fence_sequences(signer, sequence);
+                if let Principal::Member(member) = signer
+                    && *version >= rules.version()
+                    && self.book.outdated_members.remove(&member)
+                    && self.is_available(member)
+                {
+                    self.replay_availability_change(member, streams)?;
+                }
                 Receipt::Done
             }
             (_, Command::RotateKey { new_key }) => {
@@ -69,7 +75,7 @@ impl Auditor {
                 self.replay_referenced_deposits(signer, rows, streams)?
             }
             (Principal::Member(member), _) => {
-                self.replay_member_command(member, decoded, command, streams)?
+                self.replay_member_command(member, decoded, command, streams, deferred)?
             }
             (Principal::Operator, _) => self.replay_operator_command(command, streams)?,
             _ => unreachable!("no other command of this signer is valid"),
@@ -101,36 +107,39 @@ impl Auditor {
         decoded: &DecodedCommand,
         command: &Command,
         streams: &mut Streams,
+        deferred: &mut DeferredChecks,
     ) -> Check<Receipt> {
-        let sequence = decoded.recorded.command.sequence;
-        let (origin, remembered_sequence) =
-            ((member, sequence), self.get_remembered_sequence(sequence));
+        let remembered_version = self.get_remembered_version(decoded.version);
         let rules = self.get_active_rules();
         let account = &mut self.accounts[member.to_index()];
         match command {
             Command::SetAgreements(agreements) => {
-                for agreement in agreements {
-                    self.intake.get_agreement_mut((agreement.submitter, member)).limit =
-                        agreement.limit;
+                for &Agreement { submitter, limit } in agreements {
+                    // Before rules 4, the ledger cannot tell a revoked agreement from one that was never set.
+                    let is_set =
+                        limit != AgreementLimit::Revoked || rules.has(Capability::CommandOrder);
+                    self.agreements.set_limit((submitter, member), is_set.then_some(limit));
                 }
             }
             Command::Authorise(increments) => {
-                for AssetAmount { asset, amount } in increments {
-                    account.get_holding_mut(*asset).standing_cap += amount;
-                }
+                let version = rules.has(Capability::OrderedStreams).then_some(decoded.version);
+                increments
+                    .iter()
+                    .for_each(|increment| account.raise_standing_cap(*increment, version));
             }
             Command::Revoke { asset } => {
-                let amount = std::mem::take(&mut account.get_holding_mut(*asset).standing_cap);
-                return Ok(Receipt::Revoked { amount });
+                return Ok(Receipt::Revoked {
+                    amount: account.revoke_standing_cap(*asset, decoded.version),
+                });
             }
             Command::AuthoriseBatch(answer) => {
                 let batch =
-                    self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
+                    self.funding_batches.iter_mut().find(|it| it.batch_id == answer.batch_id);
                 let call = &mut batch.expect("the command is valid").calls[member.to_index()];
                 call.authorisation = Some(answer.clone());
                 call.is_automatic =
                     !rules.has(Capability::FundingSwitch) || decoded.request_key.is_none();
-                call.answer_sequence = remembered_sequence;
+                call.answer_version = remembered_version;
                 account.is_absent = false;
             }
             Command::ReportReady => account.is_absent = false,
@@ -140,7 +149,7 @@ impl Auditor {
             {
                 account.is_funding_enabled = *is_enabled;
                 account.is_recovering &= !is_enabled;
-                for call in self.pending.iter_calls_mut(member) {
+                for call in self.iter_calls_mut(member) {
                     call.authorisation.take_if(|_| call.is_automatic && !is_enabled);
                 }
             }
@@ -154,32 +163,23 @@ impl Auditor {
                     streams.expect_event(StreamId::NETWORK, "Redeemed", &event)?;
                 }
             }
-            Command::RequireMatch { trades } => {
-                self.replay_require_match(member, trades, streams)?
+            &Command::SetDefaultAgreement(limit) => {
+                self.agreements.set_default_limit(member, limit)
             }
-            Command::Instruct { instruction, trades } => {
-                return self.replay_instructions(origin, trades, *instruction, streams);
+            Command::ClaimEpoch { .. } | Command::ReportFundingEnabled { .. } => {}
+            Command::RequireMatch { trades } if rules.has(Capability::OrderedStreams) => {
+                self.require_matches(member, trades, streams)?
             }
-            Command::SetIdHolds { is_held, counterparty, ids } => {
-                return Ok(self.replay_id_holds(origin, ids, *is_held, *counterparty));
+            Command::InstructTrades(items) => {
+                return self.replay_instruction_items(member, decoded, items, streams, deferred);
             }
-            &Command::InstructId { instruction, id } => {
-                return Ok(self.replay_id_instruction(origin, id, instruction));
+            _ => {
+                return self.replay_legacy_command(
+                    (member, decoded.recorded.command.sequence),
+                    command,
+                    streams,
+                );
             }
-            &Command::SetCounterpartyHold { counterparty, is_held } => self
-                .intake
-                .marked_ids
-                .set_counterparty_hold((member, counterparty), sequence, is_held),
-            Command::Hold { trade } => {
-                return self.replay_instruction(origin, *trade, Instruction::Hold, streams);
-            }
-            Command::Release { trade } => {
-                return self.replay_instruction(origin, *trade, Instruction::Release, streams);
-            }
-            Command::Cancel { trade } => {
-                return self.replay_instruction(origin, *trade, Instruction::Cancel, streams);
-            }
-            _ => {}
         }
         Ok(Receipt::Done)
     }
@@ -219,8 +219,12 @@ impl Auditor {
             &Command::SetSuspended { member, is_suspended } => {
                 let event = Event::SuspensionChanged { is_suspended };
                 streams.expect_event(member.into(), "SuspensionChanged", &event)?;
-                directory.suspended_members.remove(&member);
-                directory.suspended_members.extend(is_suspended.then_some(member));
+                let was_available = self.is_available(member);
+                self.directory.suspended_members.remove(&member);
+                self.directory.suspended_members.extend(is_suspended.then_some(member));
+                if self.has_ordered_streams() && self.is_available(member) != was_available {
+                    self.replay_availability_change(member, streams)?;
+                }
             }
             Command::SetParameters(parameters) => directory.parameters = parameters.clone(),
             Command::AddReplica(replica) => {
@@ -261,7 +265,7 @@ impl Auditor {
         self.directory.bics.push(admission.bic.clone());
         self.directory.set_key(Principal::Member(member), admission.key);
         self.directory.set_key(Principal::Recovery(member), admission.recovery_key);
-        let (first_batch, key) = (self.pending.collecting_batch, admission.key);
+        let (first_batch, key) = (self.collecting_batch, admission.key);
         streams.expect_event(
             member.into(),
             "Admitted",
@@ -274,9 +278,12 @@ impl Auditor {
     }
 
     pub(crate) fn revoke_all_authorisations(&mut self, member: MemberId) {
-        for holding in self.accounts[member.to_index()].holdings.values_mut() {
-            holding.standing_cap = 0;
-        }
-        self.pending.iter_calls_mut(member).for_each(|call| call.authorisation = None);
+        self.accounts[member.to_index()].revoke_standing_caps();
+        self.iter_calls_mut(member).for_each(|call| call.authorisation = None);
+    }
+
+    /// Returns `version`, or 0 if the active rules do not remember the order of commands.
+    pub(crate) fn get_remembered_version(&self, version: u64) -> u64 {
+        if self.get_active_rules().has(Capability::CommandOrder) { version } else { 0 }
     }
 }

@@ -45,6 +45,8 @@ pub(crate) struct DeferredJob<'a> {
     received_events: Vec<&'a [u8]>,
     /// The row of the last command whose acknowledgement the replay found wrong.
     wrong_row: Option<usize>,
+    /// From rules 6, the replay makes the claims itself.
+    claims: Vec<(TradeDate, Claim)>,
 }
 
 /// Collects the checks into jobs, and queues each when it is full.
@@ -68,8 +70,10 @@ impl<'a> DeferredChecks<'a> {
     }
 
     pub(crate) fn push_command(&mut self, command: DeferredCommand<'a>) {
-        let DeferredJob { commands, received_events, .. } = &self.job;
-        if commands.len() >= MAX_JOB_COMMANDS || received_events.len() >= MAX_JOB_TRADES {
+        let DeferredJob { commands, received_events, claims, .. } = &self.job;
+        if commands.len() >= MAX_JOB_COMMANDS
+            || received_events.len() + claims.len() >= MAX_JOB_TRADES
+        {
             self.queue_job();
         }
         self.job.commands.push(command);
@@ -84,6 +88,11 @@ impl<'a> DeferredChecks<'a> {
     #[inline]
     pub(crate) fn push_received_event(&mut self, event: &'a [u8]) {
         self.job.received_events.push(event);
+    }
+
+    #[inline]
+    pub(crate) fn push_claim(&mut self, trade_date: TradeDate, claim: Claim) {
+        self.job.claims.push((trade_date, claim));
     }
 
     /// Sets [`DeferredCommand::has_future_date`] of the last command.
@@ -167,7 +176,13 @@ impl DeferredJob<'_> {
                     false => IdScope::Submitter,
                 };
                 let origin = RowOrigin { batch_id, log_index, submitter, row: row_index };
-                claims.extend(Claim::new(&trade_id, &trade, ack, scope, origin));
+                claims.extend(Claim::new(
+                    decoded.row_keys[usize::from(row_index)],
+                    &trade,
+                    ack,
+                    scope,
+                    origin,
+                ));
                 if let TradeAck::Accepted(number) = ack
                     && let Some(actual) = received_events.next()
                 {
@@ -183,6 +198,10 @@ impl DeferredJob<'_> {
                 }
             }
         }
+        let dates = self.claims.chunk_by(|left, right| left.0 == right.0);
+        result
+            .claims
+            .extend(dates.map(|claims| (claims[0].0, claims.iter().map(|it| it.1).collect())));
         result.violations.extend(wrong_event.map(|(log_index, stream)| {
             let kind = ViolationKind::MissingEvent { stream, event: "TradeReceived" };
             Violation { batch_id, log_index, kind }

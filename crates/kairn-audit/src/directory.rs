@@ -8,7 +8,7 @@ use kairn_protocol::{
     Principal, PublicKey, ReplicaKey, Rules, compute_directory_digest,
 };
 
-use crate::freeze::iter_member_ids;
+use crate::parties::iter_member_ids;
 
 pub(crate) struct Directory {
     pub(crate) parameters: Parameters,

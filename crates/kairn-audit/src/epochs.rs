@@ -5,7 +5,7 @@ use kairn_protocol::{Capability, Event, HistoryEpoch, TradeDate};
 use crate::{
     Auditor, ViolationKind,
     chunk::Streams,
-    freeze::iter_member_ids,
+    parties::iter_member_ids,
     violation::{Check, find_mismatch, require},
 };
 
@@ -30,7 +30,7 @@ impl Auditor {
             return Ok(());
         }
         (self.schedule.is_recovering, self.schedule.are_withdrawals_blocked) = (true, true);
-        self.intake.require_matching();
+        self.agreements.require_matching();
         for member in iter_member_ids(self.accounts.len()) {
             let account = &mut self.accounts[member.to_index()];
             (account.is_funding_enabled, account.is_recovering) = (false, true);

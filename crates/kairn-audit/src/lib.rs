@@ -6,27 +6,24 @@
 //! certified statements, and verifies that it was allowed and was carried out exactly.
 
 mod account;
+mod agreements;
 mod auditor;
-mod carried;
 mod chunk;
 mod claim;
 mod clock;
-mod close;
 mod commands;
-mod covered;
+mod current;
 mod deferred;
 mod deposits;
 mod directory;
 mod epochs;
-mod freeze;
-mod instructions;
-mod intake;
-mod marked_ids;
+mod funding;
+mod legacy;
 mod order;
-mod pending;
+mod parties;
+mod phases;
 mod request_keys;
-mod retries;
-mod rolled;
+mod row_rules;
 mod schedule;
 mod sequences;
 mod source;

@@ -1,11 +1,13 @@
-//! Keeps a command with a lower sequence from overriding a later one.
+//! Keeps a command with a lower sequence or version from overriding a later one.
 //!
 //! Trades and batches are subjects too. Their sequences are stored with them, and end with them.
 
 use std::mem::{Discriminant, discriminant};
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, ReplicaId, SignedCommand};
+use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, ReplicaId};
+
+use crate::chunk::DecodedCommand;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
@@ -18,25 +20,27 @@ enum Subject {
     Setting(Discriminant<Command>),
 }
 
-/// The highest applied sequence, by signer and subject.
+/// The highest applied version, by signer and subject.
 #[derive(Default)]
 pub(crate) struct CommandOrder(HashMap<(Principal, Subject), u64>);
 
 impl CommandOrder {
-    pub(crate) fn is_superseded(&self, signed: &SignedCommand, command: &Command) -> bool {
-        let is_later = |subject| self.0.get(&(signed.signer, subject)) > Some(&signed.sequence);
+    pub(crate) fn is_superseded(&self, decoded: &DecodedCommand, command: &Command) -> bool {
+        let is_later = |subject| {
+            self.0.get(&(decoded.recorded.command.signer, subject)) > Some(&decoded.version)
+        };
         !matches!(command, Command::Revoke { .. })
             && list_subjects(command).into_iter().any(is_later)
     }
 
-    pub(crate) fn record_command(&mut self, signed: &SignedCommand, command: &Command) {
+    pub(crate) fn record_command(&mut self, decoded: &DecodedCommand, command: &Command) {
         // Increments commute, so one does not supersede another.
         if matches!(command, Command::Authorise(_)) {
             return;
         }
         for subject in list_subjects(command) {
-            let highest = self.0.entry((signed.signer, subject)).or_default();
-            *highest = signed.sequence.max(*highest);
+            let highest = self.0.entry((decoded.recorded.command.signer, subject)).or_default();
+            *highest = decoded.version.max(*highest);
         }
     }
 }
@@ -58,6 +62,7 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         Command::SetGateway(info) => vec![Subject::Gateway(info.id)],
         Command::RemoveGateway { gateway } => vec![Subject::Gateway(*gateway)],
         Command::ReportFundingEnabled { .. }
+        | Command::SetDefaultAgreement(_)
         | Command::ReportRules { .. }
         | Command::RecoverKey { .. }
         | Command::SetParameters(_)

@@ -17,7 +17,9 @@ impl RequestKeys {
         log_index: LogIndex,
     ) -> Option<Rejection> {
         let request_key = decoded.request_key?;
-        if let Command::SubmitTrades(_) | Command::ClaimEpoch { .. } = decoded.command.as_ref()? {
+        if let Command::SubmitTrades(_) | Command::SubmitRows(_) | Command::ClaimEpoch { .. } =
+            decoded.command.as_ref()?
+        {
             return None;
         }
         match self.0.entry((decoded.recorded.command.signer, request_key.key)) {

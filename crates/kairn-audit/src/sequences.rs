@@ -4,17 +4,27 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    Capability, Command, Principal, Rules, SignedCommand,
+    Capability, Principal, Rules, SignedCommand,
     limits::{MAX_SEQUENCE_GAP, SEQUENCE_WINDOW},
 };
 
 use crate::{
     ViolationKind,
-    chunk::DecodedCommand,
     violation::{Check, require},
 };
 
 const SEQUENCES_PER_NODE_EPOCH: u64 = 1 << 36;
+const TRADE_STREAM_BIT: u64 = 1 << 35;
+
+/// For a member's sequence under rules 6.
+pub(crate) fn is_in_trade_stream(sequence: u64) -> bool {
+    sequence & TRADE_STREAM_BIT != 0
+}
+
+/// Returns whether `version` is of a later node epoch than `sequence`.
+pub(crate) fn is_of_later_epoch(version: u64, sequence: u64) -> bool {
+    version / SEQUENCES_PER_NODE_EPOCH > sequence / SEQUENCES_PER_NODE_EPOCH
+}
 
 #[derive(Default)]
 pub(crate) struct Sequences(HashMap<Principal, UsedSequences>);
@@ -24,6 +34,8 @@ struct UsedSequences {
     /// No sequence up to this one may be used any more.
     floor: u64,
     highest: BTreeSet<u64>,
+    /// It may be that of an earlier node epoch. The other fields are those of the control stream.
+    next_trade_sequence: u64,
 }
 
 impl Sequences {
@@ -33,8 +45,14 @@ impl Sequences {
         used.floor = used.floor.max(sequence);
     }
 
-    pub(crate) fn consume_sequence(&mut self, decoded: &DecodedCommand, rules: Rules) -> Check {
-        let SignedCommand { signer, sequence, .. } = decoded.recorded.command;
+    /// `is_claim` says whether the active rules decode the payload of `signed` as a `ClaimEpoch`.
+    pub(crate) fn consume_sequence(
+        &mut self,
+        signed: &SignedCommand,
+        is_claim: bool,
+        rules: Rules,
+    ) -> Check {
+        let SignedCommand { signer, sequence, .. } = *signed;
         let used = self.0.entry(signer).or_default();
         let highest = used.highest.last().copied().unwrap_or(0);
         let has_epochs =
@@ -42,7 +60,25 @@ impl Sequences {
         let active_epoch = highest / SEQUENCES_PER_NODE_EPOCH;
         let epoch = sequence / SEQUENCES_PER_NODE_EPOCH;
         let wrong_epoch = ViolationKind::WrongNodeEpoch { signer, sequence, active_epoch };
-        if has_epochs && matches!(decoded.command, Some(Command::ClaimEpoch { .. })) {
+        if has_epochs && rules.has(Capability::OrderedStreams) {
+            let first_trade_sequence = active_epoch * SEQUENCES_PER_NODE_EPOCH + TRADE_STREAM_BIT;
+            let expected = match is_in_trade_stream(sequence) {
+                true => used.next_trade_sequence.max(first_trade_sequence),
+                false if is_claim => (active_epoch + 1).saturating_mul(SEQUENCES_PER_NODE_EPOCH),
+                false => highest + 1,
+            };
+            require(
+                sequence == expected,
+                ViolationKind::WrongStreamOrder { signer, sequence, expected },
+            )?;
+            if is_in_trade_stream(sequence) {
+                used.next_trade_sequence = sequence + 1;
+                return require(epoch == active_epoch, wrong_epoch);
+            }
+            let cause = "its payload is of earlier rules, and must be refused";
+            require(signed.is_tagged(), ViolationKind::InvalidCommand { signer, cause })?;
+        }
+        if has_epochs && is_claim {
             let is_first = sequence.is_multiple_of(SEQUENCES_PER_NODE_EPOCH);
             require(is_first && epoch == active_epoch + 1, wrong_epoch)?;
         } else {

@@ -1,16 +1,12 @@
 //! The history of one trade id, collected while the audit passes over it.
 
 use kairn_protocol::{
-    BatchId, Certificate, Digest, Instruction, LogIndex, PublicKey, RollReason, Signature,
-    TradeAck, TradeDate, TradeId, TradeNumber,
+    BatchId, BatchReport, Certificate, Digest, Instruction, LogIndex, MemberId, PublicKey,
+    RollReason, Signature, Trade, TradeAck, TradeDate, TradeId, TradeNumber,
 };
 use serde::Serialize;
 
-use crate::{
-    Auditor,
-    chunk::DecodedCommand,
-    pending::{FrozenBatch, PendingTrade},
-};
+use crate::{Auditor, chunk::DecodedCommand};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TraceEntry {
@@ -52,6 +48,16 @@ pub enum TradeStep {
         settlement_digest: Digest,
         certificate: Box<Certificate>,
     },
+}
+
+impl TradeStep {
+    pub(crate) fn build_settled(report: &BatchReport, is_cancelled: bool) -> Self {
+        Self::Settled {
+            is_cancelled,
+            settlement_digest: report.certificate.result.compute_digest(),
+            certificate: Box::new(report.certificate.clone()),
+        }
+    }
 }
 
 /// One row of a signed trade group. Members are BICs.
@@ -103,18 +109,15 @@ impl Trace {
         }
     }
 
-    /// Records a step for each traced trade of `batch`. `build_step` takes the trade's index.
-    pub(crate) fn record_batch(
+    /// Records the step that `find_step` returns for each traced trade, if any.
+    pub(crate) fn record_trades(
         &mut self,
         log_index: LogIndex,
-        batch: &FrozenBatch,
-        build_step: impl Fn(usize) -> TradeStep,
+        find_step: impl Fn(TradeNumber) -> Option<TradeStep>,
     ) {
-        for number in self.numbers.clone() {
-            if let Some(index) = batch.find_trade_index(number) {
-                self.record_trade(log_index, number, || build_step(index));
-            }
-        }
+        self.entries.extend(self.numbers.iter().filter_map(|&number| {
+            Some(TraceEntry { log_index, trade_number: Some(number), step: find_step(number)? })
+        }));
     }
 }
 
@@ -122,14 +125,14 @@ impl Auditor {
     pub(crate) fn trace_submission(
         &mut self,
         trade_date: TradeDate,
-        PendingTrade { trade, submitter, .. }: &PendingTrade,
+        (submitter, trade): (MemberId, &Trade),
         ack: TradeAck,
         decoded: &DecodedCommand,
     ) {
         let directory = &self.directory;
         let command = &decoded.recorded.command;
         let to_name = |name: Option<&String>| name.map_or("(unknown)", String::as_str).to_owned();
-        let [submitter, buyer, seller] = [*submitter, trade.buyer, trade.seller]
+        let [submitter, buyer, seller] = [submitter, trade.buyer, trade.seller]
             .map(|member| to_name(directory.bics.get(member.to_index())));
         let submission = Submission {
             trade_date: trade_date.to_string(),

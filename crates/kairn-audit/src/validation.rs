@@ -5,14 +5,16 @@
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    Agreement, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId, Capability,
-    Command, MemberAdmission, MemberId, Principal, PublicKey, Rules, TradeGroup,
-    limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
+    Agreement, AgreementLimit, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId,
+    Capability, Command, MemberAdmission, MemberId, Principal, PublicKey, Row, Rules,
+    SignedCommand,
+    limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_MEMBERS},
 };
 
 use crate::{
     Auditor, ViolationKind,
     chunk::DecodedCommand,
+    sequences::{is_in_trade_stream, is_of_later_epoch},
     violation::{Check, require},
 };
 
@@ -20,15 +22,20 @@ use crate::{
 pub(crate) type Validity = Result<(), &'static str>;
 
 pub(crate) const SUPERSEDED: &str = "a command with a higher sequence had named its subject";
-const WRONG_ROLE: &str = "the signer's role may not send it";
+pub(crate) const MALFORMED_ROWS: &str = "its rows are malformed or too many";
+const LATER_VERSION: &str = "its version is of a later node epoch";
+pub(crate) const WRONG_ROLE: &str = "the signer's role may not send it";
 
 pub(crate) fn require_rule(condition: bool, cause: &'static str) -> Validity {
     if condition { Ok(()) } else { Err(cause) }
 }
 
 impl Auditor {
-    /// Returns the command if its payload is well-formed under the active rules, and for this history epoch.
-    pub(crate) fn validate_payload<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
+    /// Returns the command unless a replica that has only the active rules cannot decode its payload.
+    pub(crate) fn decode_under_active_rules<'a>(
+        &self,
+        decoded: &'a DecodedCommand,
+    ) -> Check<&'a Command> {
         let signed = &decoded.recorded.command;
         let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
         let command =
@@ -67,8 +74,27 @@ impl Auditor {
         };
         let is_supported = capability.is_none_or(|it| self.get_active_rules().has(it));
         require(is_supported, to_violation("it needs later rules"))?;
+        Ok(command)
+    }
+
+    /// Returns the command if its payload is well-formed, fits its stream, and is for this history epoch.
+    pub(crate) fn validate_payload<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
+        let command = self.decode_under_active_rules(decoded)?;
+        let signed @ &SignedCommand { signer, sequence, .. } = &decoded.recorded.command;
+        let to_violation = |cause| ViolationKind::InvalidCommand { signer, cause };
         let is_current = decoded.history_epoch.is_none_or(|id| id == self.summary.history_epoch);
         require(is_current, to_violation("it is for another history epoch"))?;
+        if self.has_ordered_streams() && matches!(signer, Principal::Member(_)) {
+            if is_in_trade_stream(sequence) {
+                let is_group = signed.is_tagged() && matches!(command, Command::SubmitRows(_));
+                require(is_group, to_violation("the trade stream takes only tagged groups"))?;
+            } else {
+                require(
+                    !is_of_later_epoch(decoded.version, sequence),
+                    to_violation(LATER_VERSION),
+                )?;
+            }
+        }
         let is_blocked =
             self.schedule.are_withdrawals_blocked && matches!(command, Command::Withdraw(_));
         require(!is_blocked, to_violation("withdrawals were blocked"))?;
@@ -80,7 +106,7 @@ impl Auditor {
         let signed = &decoded.recorded.command;
         let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
         match (signed.signer, command) {
-            _ if self.command_order.is_superseded(signed, command) => Err(SUPERSEDED),
+            _ if self.command_order.is_superseded(decoded, command) => Err(SUPERSEDED),
             (Principal::Replica(_) | Principal::Member(_), Command::ReportRules { version }) => {
                 self.validate_report(signed.signer, *version)
             }
@@ -94,9 +120,6 @@ impl Auditor {
             }
             (Principal::Issuer(_), Command::DepositOnce(rows)) => {
                 self.validate_referenced_deposits(signed.signer, rows)
-            }
-            (Principal::Member(_), Command::SubmitTrades(_)) => {
-                require_rule(decoded.row_count.is_some(), "its rows are malformed or too many")
             }
             (Principal::Member(member), _) => {
                 self.validate_member_command(member, decoded, command)
@@ -125,8 +148,7 @@ impl Auditor {
                 agreements.iter().try_for_each(|agreement| {
                     let is_known = self.directory.has_member(agreement.submitter);
                     require_rule(is_known, "the submitter is not a member")?;
-                    let is_too_large = agreement.limit.get_value() > Some(MAX_AMOUNT);
-                    require_rule(!is_too_large, "the limit exceeds 2^63 - 1")
+                    validate_limit(agreement.limit)
                 })
             }
             Command::Authorise(increments) => {
@@ -141,28 +163,28 @@ impl Auditor {
                 self.validate_assets(std::iter::once(*asset))
             }
             Command::AuthoriseBatch(answer) => {
-                self.validate_batch_authorisation(member, sequence, answer)?;
+                self.validate_batch_authorisation(member, decoded.version, answer)?;
                 let is_enabled = self.accounts[member.to_index()].is_funding_enabled;
                 require_rule(is_enabled || decoded.request_key.is_some(), "funding is stopped")
             }
-            Command::Fence
-            | Command::ClaimEpoch { .. }
+            Command::ClaimEpoch { .. }
             | Command::ReportReady
             | Command::FinishRecovery
-            | Command::InstructId { .. }
             | Command::ReportFundingEnabled { .. } => Ok(()),
-            Command::RequireMatch { trades } | Command::Instruct { trades, .. } => {
-                validate_item_count(trades.len())
+            Command::RequireMatch { trades } => validate_item_count(trades.len()),
+            Command::InstructTrades(items) => validate_item_count(items.len()),
+            Command::SetDefaultAgreement(limit) => validate_limit(*limit),
+            Command::SubmitRows(group) => {
+                require_rule(is_in_trade_stream(sequence), "it is in the control stream")?;
+                require_rule(decoded.row_count.is_some(), MALFORMED_ROWS)?;
+                let mut rows = group.iter_rows().flatten();
+                let has_later_version = rows.any(|row| {
+                    matches!(row, Row::Terms(row) if is_of_later_epoch(row.version.0, sequence))
+                });
+                require_rule(!has_later_version, LATER_VERSION)
             }
-            Command::SetIdHolds { ids, .. } => validate_item_count(ids.len()),
-            Command::SetCounterpartyHold { counterparty, .. } => {
-                require_rule(self.directory.has_member(*counterparty), "the member does not exist")
-            }
-            Command::Hold { trade } | Command::Release { trade } => {
-                self.validate_hold(member, sequence, *trade)
-            }
-            Command::Cancel { trade } => self.validate_cancellation(member, *trade),
-            _ => Err(WRONG_ROLE),
+            _ if self.has_ordered_streams() => Err("rules 6 have replaced it"),
+            _ => self.validate_legacy_command(member, decoded, command),
         }
     }
 
@@ -223,10 +245,7 @@ impl Auditor {
     }
 
     fn validate_activation(&self, version: u32, first_batch: BatchId) -> Validity {
-        require_rule(
-            first_batch >= self.pending.collecting_batch,
-            "first_batch is already frozen",
-        )?;
+        require_rule(first_batch >= self.collecting_batch, "first_batch is already frozen")?;
         let previous_version = self.schedule.get_rules(BatchId(first_batch.0 - 1)).version();
         require_rule(version >= previous_version, "the version is older than the one before it")?;
         require_rule(
@@ -234,6 +253,11 @@ impl Auditor {
             "a replica has not reported the version",
         )?;
         let rules = Rules::new(version);
+        if rules.has(Capability::OrderedStreams) {
+            // Members report these rules after the activation.
+            let is_next = self.get_active_rules().has(Capability::RowQuotas);
+            return require_rule(is_next, "rules 6 need active rules 5");
+        }
         let needs_members =
             rules.has(Capability::MemberRulesReports) && !self.get_active_rules().includes(rules);
         require_rule(
@@ -271,14 +295,14 @@ impl Auditor {
     fn validate_batch_authorisation(
         &self,
         member: MemberId,
-        sequence: u64,
+        version: u64,
         answer: &BatchAuthorisation,
     ) -> Validity {
-        let batch = self.pending.frozen.iter().find(|batch| batch.batch_id == answer.batch_id);
+        let batch = self.funding_batches.iter().find(|batch| batch.batch_id == answer.batch_id);
         let call = batch.and_then(|batch| batch.calls.get(member.to_index()));
         let call = call.ok_or("the batch is not open for funding")?;
         require_rule(call.digest == answer.call_digest, "call_digest is wrong")?;
-        require_rule(sequence >= call.answer_sequence, SUPERSEDED)?;
+        require_rule(version >= call.answer_version, SUPERSEDED)?;
         let caps = &answer.delivery_caps;
         self.validate_assets(caps.iter().map(|cap| cap.asset))?;
         let is_ascending = caps.is_sorted_by(|left, right| left.asset < right.asset)
@@ -288,20 +312,18 @@ impl Auditor {
 
     fn check_unreserved_balance(&self, member: MemberId, withdrawal: AssetAmount) -> Check {
         let (asset, debit) = (withdrawal.asset, withdrawal.amount.into());
-        let reserved = self.closed.as_ref().map_or(0, |batch| batch.get_reserved(member, asset));
+        let reserved = self.get_reserved(member, asset);
         let balance = self.accounts[member.to_index()].get_holding(asset).balance;
         let available = u128::from(balance) - reserved;
         require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })
     }
 }
 
-/// Returns the number of rows, or `None` if one is malformed or there are too many.
-pub(crate) fn count_rows(group: &TradeGroup) -> Option<u32> {
-    let row_count = group.iter_rows().try_fold(0, |count, row| row.ok().map(|_| count + 1));
-    row_count.filter(|count| *count as usize <= MAX_GROUP_TRADES)
+fn validate_limit(limit: AgreementLimit) -> Validity {
+    require_rule(limit.get_value() <= Some(MAX_AMOUNT), "the limit exceeds 2^63 - 1")
 }
 
-fn validate_item_count(item_count: usize) -> Validity {
+pub(crate) fn validate_item_count(item_count: usize) -> Validity {
     require_rule(item_count <= MAX_COMMAND_ITEMS, "its list has too many items")
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use kairn_protocol::{
     AssetId, BatchId, CertificateError, DecodeError, LogIndex, MemberId, Outcome, Principal,
-    Receipt, Rejection, RollReason, StatementError, StreamId, TradeAck, TradeNumber,
+    Receipt, Rejection, RollReason, RowResult, StatementError, StreamId, TradeAck, TradeNumber,
 };
 
 /// The first point at which the history breaks a rule.
@@ -47,6 +47,22 @@ pub enum ViolationKind {
     WrongAck { submitter: MemberId, row: usize, expected: TradeAck, actual: TradeAck },
     #[error("row {row} of a group of member {submitter} got {actual:?}, but its trade id was free")]
     FalseRepeat { submitter: MemberId, row: usize, actual: TradeAck },
+    #[error("row {row} of a group of member {submitter} got {actual:?}, expected {expected:?}")]
+    WrongRowResult { submitter: MemberId, row: usize, expected: RowResult, actual: RowResult },
+    #[error(
+        "item {item} of a command of member {member} got an answer that contradicts has_trade = {has_trade} for its id"
+    )]
+    WrongIdLookup { member: MemberId, item: usize, has_trade: bool },
+    #[error("{signer} used sequence {sequence}, but the next of its stream is {expected}")]
+    WrongStreamOrder { signer: Principal, sequence: u64, expected: u64 },
+    #[error("member {0} was short, but was not excluded in that round")]
+    MissingExclusion(MemberId),
+    #[error("trade {0} settled although it debits an excluded member that may not be readmitted")]
+    WrongReadmission(TradeNumber),
+    #[error("trade {0} rolled for a position whose remaining cover could pay for it")]
+    WrongBlocker(TradeNumber),
+    #[error("asset {0} has at least as many transfers as non-zero positions")]
+    ExcessTransfers(AssetId),
     #[error("{0} trades are retried in one batch, which exceeds max_retry_trades")]
     ExcessRetries(usize),
     #[error("trade {0} is retried, but it is not a rolled trade outside every batch")]
@@ -146,6 +162,11 @@ impl ViolationKind {
             Self::RepeatedSequence { .. }
             | Self::WrongAck { .. }
             | Self::FalseRepeat { .. }
+            | Self::WrongRowResult { .. }
+            | Self::WrongIdLookup { .. }
+            | Self::WrongStreamOrder { .. }
+            | Self::MissingExclusion(_)
+            | Self::WrongBlocker(_)
             | Self::ExcessRetries(_)
             | Self::InvalidRetry(_)
             | Self::WithheldRetry(_)
@@ -162,6 +183,7 @@ impl ViolationKind {
             Self::WrongPhase { .. }
             | Self::Paused { .. }
             | Self::WrongTransfers(_)
+            | Self::ExcessTransfers(_)
             | Self::UnmatchedTransfer { .. }
             | Self::WrongStatement { .. } => Promise::AllOrNothing,
             Self::InvalidSignature { .. }
@@ -171,6 +193,7 @@ impl ViolationKind {
             | Self::InvalidCommand { .. }
             | Self::WrongRejection { .. }
             | Self::WrongReceipt { .. }
+            | Self::WrongReadmission(_)
             | Self::Overdraft { .. }
             | Self::UnauthorisedDebit { .. } => Promise::WithinAuthorisation,
             Self::Certificate(_)

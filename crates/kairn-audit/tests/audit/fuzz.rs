@@ -5,7 +5,7 @@ use kairn_protocol::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedMutRandom};
 
 use crate::{
-    generator::generate_history,
+    generator::{FIRST_RULES_6_SEED, generate_history},
     history::{audit_chunks, replay_chunks},
 };
 
@@ -34,7 +34,11 @@ fn count_violations(audit: impl Fn(usize, &mut Xoshiro256PlusPlus) -> bool) -> u
 
 #[test]
 fn malformed_event_is_a_violation_or_harmless() {
-    let network = generate_history(1);
+    [1, FIRST_RULES_6_SEED + 1].into_iter().for_each(mutate_events);
+}
+
+fn mutate_events(history_seed: u64) {
+    let network = generate_history(history_seed);
     let chunks = network.get_settled_chunks();
     let violation_count = count_violations(|chunk_index, rng| {
         let records = chunks[chunk_index].records.iter();
@@ -52,7 +56,11 @@ fn malformed_event_is_a_violation_or_harmless() {
 
 #[test]
 fn malformed_statement_with_a_valid_certificate_is_a_violation_or_harmless() {
-    let network = generate_history(2);
+    [2, FIRST_RULES_6_SEED + 4].into_iter().for_each(mutate_statements);
+}
+
+fn mutate_statements(history_seed: u64) {
+    let network = generate_history(history_seed);
     let violation_count = count_violations(|chunk_index, rng| {
         let mut chunks = network.get_settled_chunks()[..=chunk_index].to_vec();
         chunks[chunk_index].certify_edit(|statements, _| {

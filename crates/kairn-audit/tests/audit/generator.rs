@@ -1,6 +1,8 @@
 //! Drives a ledger with random commands and control entries. Small ranges make repeats, conflicts
 //! and invalid input common.
 
+mod rules_6;
+
 use std::collections::BTreeMap;
 
 use kairn_protocol::{limits::MAX_AMOUNT, *};
@@ -25,23 +27,29 @@ struct Generator {
     /// Each row with its submitter.
     submitted_rows: Vec<(MemberId, Row)>,
     accepted_trades: Vec<Trade>,
+    /// The number of the last trade with each date and id.
+    numbers: BTreeMap<(TradeDate, String), TradeNumber>,
     /// Signed commands that enter the log later, with others and in any order.
     delayed_commands: Vec<SignedCommand>,
     last_sequences: BTreeMap<Principal, u64>,
 }
 
 pub const FIRST_RULES_5_SEED: u64 = 120;
+pub const FIRST_RULES_6_SEED: u64 = 240;
 
 /// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
-/// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4.
+/// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4. From
+/// [`FIRST_RULES_6_SEED`], it starts with rules 6 if `seed % 3` is 1, and is otherwise upgraded from rules 5.
 pub fn generate_history(seed: u64) -> Network {
-    let target_rules = if seed < FIRST_RULES_5_SEED { 4 } else { 5 };
-    let has_long_interval = target_rules == 5 && seed.is_multiple_of(5);
+    let target_rules =
+        4 + u32::from(seed >= FIRST_RULES_5_SEED) + u32::from(seed >= FIRST_RULES_6_SEED);
+    let has_long_interval = target_rules >= 5 && seed.is_multiple_of(5);
     let parameters = Parameters {
         batch_interval_ms: if has_long_interval { 2 * 3_600_000 } else { 10_000 },
         max_retry_trades: if seed.is_multiple_of(2) { 1000 } else { 8 },
         max_pending_trades: if seed.is_multiple_of(7) { 10 } else { 1000 },
         max_clock_step_ms: if seed % 5 < 2 { 7 * DAY_MS } else { 3_600_000 },
+        is_readmission_enabled: target_rules < 6 || !seed.is_multiple_of(11),
         ..Parameters::default()
     };
     let installed_rules = if seed % 3 == 1 { target_rules } else { target_rules - 1 };
@@ -52,17 +60,21 @@ pub fn generate_history(seed: u64) -> Network {
         target_rules,
         submitted_rows: Vec::new(),
         accepted_trades: Vec::new(),
+        numbers: BTreeMap::new(),
         delayed_commands: Vec::new(),
         last_sequences: BTreeMap::new(),
     };
     for step in 0..STEP_COUNT {
-        if seed % 3 == 2 && step == STEP_COUNT / 4 {
+        if (seed % 3 == 2 || target_rules == 6) && step == STEP_COUNT / 4 {
             generator.installed_rules = target_rules;
         }
         generator.apply_step();
         while generator.rng.random_bool(0.5) && generator.network.ledger.prepare_step() {}
     }
     generator.execute_now(Principal::Operator, &Command::SetPaused { is_paused: false });
+    if target_rules == 6 {
+        generator.settle_frozen_batches();
+    }
     generator.network.run_batch();
     generator.network
 }
@@ -117,6 +129,9 @@ impl Generator {
     }
 
     fn take_sequence(&mut self, signer: Principal) -> u64 {
+        if self.network.has_ordered_streams() && matches!(signer, Principal::Member(_)) {
+            return self.network.get_next_sequence(signer);
+        }
         let last = self.last_sequences.entry(signer).or_default();
         *last = self.network.get_next_sequence(signer).max(*last + 1);
         *last
@@ -124,7 +139,7 @@ impl Generator {
 
     fn execute_now(&mut self, signer: Principal, command: &Command) -> Outcome {
         let sequence = self.take_sequence(signer);
-        self.network.execute_payload(signer, sequence, encode(command))
+        self.network.execute_payload(signer, sequence, self.network.encode_command(command))
     }
 
     /// The command may get a request key, and may be sent twice under two sequences.
@@ -135,6 +150,10 @@ impl Generator {
         for _ in 0..=u8::from(self.rng.random_bool(0.15)) {
             let epoch =
                 self.rng.random_bool(0.2).then(|| HistoryEpochId(self.rng.random_range(0..5)));
+            if self.is_next_payload_tagged() {
+                self.send_tagged_command(signer, command, request_key, epoch);
+                continue;
+            }
             let payload = SignedCommand::encode_payload_in_epoch(command, request_key, epoch);
             self.send_payload(signer, payload.into());
         }
@@ -151,9 +170,22 @@ impl Generator {
                 self.delayed_commands.swap_remove(index);
             }
         }
+        self.apply_commands(commands);
+    }
+
+    fn apply_commands(&mut self, commands: Vec<SignedCommand>) {
         self.network.apply_entry(Entry::Commands(commands));
         for (stream, event) in self.network.ledger.events().iter() {
-            if let Event::TradeReceived { number, terms, .. } = decode(event).unwrap() {
+            if let Event::TradeReceived { number, trade_date, trade_id, terms }
+            | Event::CounterpartySubmitted(SubmissionNotice {
+                number,
+                trade_date,
+                trade_id,
+                terms,
+                ..
+            }) = decode(event).unwrap()
+            {
+                self.numbers.insert((trade_date, trade_id.as_str().to_owned()), number);
                 self.accepted_trades.push(terms.to_trade(MemberId(stream.0 as u16 - 1), number));
             }
         }
@@ -238,6 +270,9 @@ impl Generator {
     ) {
         self.submitted_rows
             .extend(rows.iter().map(|(id, terms)| (member, (trade_date, id.clone(), *terms))));
+        if self.is_next_payload_tagged() {
+            return self.submit_row_group(member, trade_date, rows);
+        }
         if self.target_rules >= 5
             && let Some((trade_id, terms)) = rows.first()
         {
@@ -276,6 +311,9 @@ impl Generator {
     }
 
     fn instruct_recent_trade(&mut self) {
+        if self.is_next_payload_tagged() && self.rng.random_bool(0.85) {
+            return self.instruct_recent_row();
+        }
         let recent = self.accepted_trades[self.accepted_trades.len().saturating_sub(8)..].to_vec();
         let Some(&Trade { number: trade, buyer, seller, .. }) = recent.choose(&mut self.rng) else {
             return;
@@ -322,6 +360,12 @@ impl Generator {
             })),
             9 => Command::ReportFundingEnabled { is_enabled: self.rng.random_bool(0.7) },
             10 if self.rng.random_bool(0.3) => Command::FinishRecovery,
+            10 if self.is_next_payload_tagged() => Command::SetDefaultAgreement(self.draw_item(&[
+                Revoked,
+                Value(60),
+                Unlimited,
+                MatchedUnlimited,
+            ])),
             10 => Command::Fence,
             _ => Command::ReportReady,
         }
@@ -417,7 +461,7 @@ impl Generator {
         let sequence = epoch.claim_sequence() + self.draw_item(&[0, 0, 0, 500]);
         let claim =
             Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: self.rng.random() };
-        self.network.execute_payload(signer, sequence, encode(&claim));
+        self.network.execute_payload(signer, sequence, self.network.encode_command(&claim));
     }
 
     /// The BIC may be the first member's, with a branch code.

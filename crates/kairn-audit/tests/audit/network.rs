@@ -117,13 +117,25 @@ impl Network {
         self.execute(issuer, &Command::Deposit(vec![Deposit { member, asset, amount }]));
     }
 
+    pub fn has_ordered_streams(&self) -> bool {
+        self.ledger.admission().get_active_rules().has(Capability::OrderedStreams)
+    }
+
+    /// Returns the plainest payload of the active rules.
+    pub fn encode_command(&self, command: &Command) -> Vec<u8> {
+        match self.has_ordered_streams() {
+            true => SignedCommand::encode_tagged_payload(command, &CommandFields::default()).into(),
+            false => encode(command),
+        }
+    }
+
     pub fn sign_command(
         &self,
         signer: Principal,
         sequence: u64,
         command: &Command,
     ) -> SignedCommand {
-        self.sign_payload(signer, sequence, encode(command))
+        self.sign_payload(signer, sequence, self.encode_command(command))
     }
 
     pub fn sign_payload(
@@ -143,7 +155,7 @@ impl Network {
     }
 
     pub fn execute(&mut self, signer: Principal, command: &Command) -> Outcome {
-        self.execute_payload(signer, self.get_next_sequence(signer), encode(command))
+        self.execute_payload(signer, self.get_next_sequence(signer), self.encode_command(command))
     }
 
     pub fn execute_payload(

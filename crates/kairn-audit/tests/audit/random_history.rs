@@ -1,13 +1,13 @@
 //! The ledger and the auditor are two implementations of one set of rules. They must agree on any
 //! order of any commands.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use kairn_audit::Auditor;
 use kairn_protocol::*;
 
 use crate::{
-    generator::{FIRST_RULES_5_SEED, generate_history},
+    generator::{FIRST_RULES_6_SEED, generate_history},
     history::audit_chunks,
     network::{Network, derive_key},
 };
@@ -19,11 +19,22 @@ const EXPECTED_VARIANTS: &str = "RulesActivated MatchChanged ConflictHeld PauseC
     AgreementLimitExceeded TradeReserved OwnUnmatched OwnNotAuthorised OwnNoAnswer OwnCash OwnSecurities \
     Withdrawn IdHoldApplied SetCounterpartyHold InstructId";
 
+/// Those that the histories must include while rules 6 are active.
+const EXPECTED_RULES_6_VARIANTS: &str = "RulesActivated AvailabilityChanged MatchChanged ConflictHeld \
+    IdHoldApplied PermissionsReset SetDefaultAgreement RequireMatch ClaimEpoch RequestRepeated Duplicate \
+    PaddedTradeId UnsupportedTerms InvalidTradeId DateOutsideWindow ConflictingTerms AgreementLimitExceeded \
+    NoAgreement Withdrawn PendingQuota PairQuota TermsNeeded Recorded Superseded Cancelled Reserved NotPending \
+    NotDisputable OwnUnmatched OwnHold Cancelling Suspended OwnCash OwnSecurities";
+
 /// Returns text with the variant names of `event`, and of what it holds.
 fn describe_event(event: &Event) -> String {
     match event {
         Event::CommandRecorded(recorded) => match &recorded.outcome {
             Outcome::Applied(Receipt::Trades(acks)) => format!("{acks:?}"),
+            Outcome::Applied(Receipt::Rows(results)) => {
+                format!("{:?}", Vec::from_iter(results.iter()))
+            }
+            Outcome::Applied(Receipt::InstructionOutcomes(outcomes)) => format!("{outcomes:?}"),
             Outcome::Applied(_) => format!("{:?}", recorded.command.decode_command()),
             outcome => format!("{outcome:?}"),
         },
@@ -37,9 +48,22 @@ fn describe_event(event: &Event) -> String {
 
 #[test]
 fn every_history_of_the_ledger_passes() {
+    audit_histories(0..FIRST_RULES_6_SEED, EXPECTED_VARIANTS, Rules::FIRST);
+}
+
+/// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
+#[test]
+fn every_history_of_rules_6_passes_from_a_genesis_and_across_an_activation() {
+    let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(90, |count| count.parse().unwrap());
+    let seeds = FIRST_RULES_6_SEED..FIRST_RULES_6_SEED + seed_count;
+    audit_histories(seeds, EXPECTED_RULES_6_VARIANTS, Capability::OrderedStreams.first_rules());
+}
+
+/// The batches from `first_rules` on must include `expected_variants`.
+fn audit_histories(seeds: Range<u64>, expected_variants: &str, first_rules: Rules) {
     let (mut settled, mut cancelled, mut pending) = (0, 0, 0);
-    let mut missing_variants: BTreeSet<_> = EXPECTED_VARIANTS.split_whitespace().collect();
-    for seed in 0..2 * FIRST_RULES_5_SEED {
+    let mut missing_variants: BTreeSet<_> = expected_variants.split_whitespace().collect();
+    for seed in seeds {
         let network = generate_history(seed);
         let auditor = Auditor::new(&network.genesis).with_threads(seed as usize % 3);
         let auditor = auditor.with_trade_id_limit([1 << 20, 16, 1, 100][seed as usize % 4]);
@@ -52,7 +76,11 @@ fn every_history_of_the_ledger_passes() {
         settled += summary.settled;
         cancelled += summary.cancelled;
         pending += summary.pending;
-        for record in network.chunks.iter().flat_map(|chunk| &chunk.records) {
+        let directory = network.ledger.admission().directory();
+        let chunks = (1..).map(BatchId).zip(&network.chunks);
+        let chunks =
+            chunks.filter(|(batch_id, _)| directory.get_rules(*batch_id).includes(first_rules));
+        for record in chunks.flat_map(|(_, chunk)| &chunk.records) {
             for word in describe_event(&record.event).split(|it: char| !it.is_alphabetic()) {
                 missing_variants.remove(word);
             }

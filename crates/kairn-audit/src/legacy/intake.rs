@@ -1,35 +1,19 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, AssetId, Capability, Event, Instruction, MemberId, Trade,
-    TradeAck, TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementMode, Capability, Event, Instruction, MemberId, Trade, TradeAck, TradeId, TradeNumber,
+    TradeRejection,
 };
 
+use super::{close::ClosedBatch, pending::PendingTrade};
 use crate::{
     Auditor, ViolationKind,
     chunk::{DecodedCommand, Streams},
     claim::is_conflict,
-    close::ClosedBatch,
     deferred::DeferredChecks,
-    marked_ids::MarkedIds,
-    pending::{PendingTrade, get_parties},
+    row_rules::{is_padded, is_retried_after_recovery},
     violation::Check,
 };
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct AgreementState {
-    pub(crate) limit: AgreementLimit,
-    /// The cash amounts of the agreement's unsettled trades.
-    pub(crate) used_value: u128,
-}
-
-/// The submission agreements, and the marks that affect a later submission.
-#[derive(Default)]
-pub(crate) struct Intake {
-    /// By submitter, then by counterparty.
-    agreements: Vec<Vec<AgreementState>>,
-    pub(crate) marked_ids: MarkedIds,
-}
 
 /// The changes of a trade group whose events follow its last `TradeReceived`, in row order.
 #[derive(Default)]
@@ -38,29 +22,6 @@ struct GroupEffects {
     matched: Vec<Trade>,
     id_holds: Vec<(MemberId, TradeNumber)>,
     held: Vec<TradeNumber>,
-}
-
-impl Intake {
-    /// Turns every trusted agreement into a matched one.
-    pub(crate) fn require_matching(&mut self) {
-        self.agreements.iter_mut().flatten().for_each(|it| it.limit = it.limit.to_matched());
-    }
-
-    #[inline]
-    pub(crate) fn get_agreement_mut(
-        &mut self,
-        (submitter, counterparty): (MemberId, MemberId),
-    ) -> &mut AgreementState {
-        get_or_extend(get_or_extend(&mut self.agreements, submitter), counterparty)
-    }
-}
-
-#[inline]
-fn get_or_extend<T: Default>(items: &mut Vec<T>, member: MemberId) -> &mut T {
-    if items.len() <= member.to_index() {
-        items.resize_with(member.to_index() + 1, T::default);
-    }
-    &mut items[member.to_index()]
 }
 
 impl Auditor {
@@ -84,23 +45,31 @@ impl Auditor {
         if may_repeat {
             deferred.mark_future_date();
         }
-        let (first_index, mut effects) = (self.pending.collecting.len(), GroupEffects::default());
+        let (first_index, mut effects) =
+            (self.legacy.pending.collecting.len(), GroupEffects::default());
         for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
             let row = row?;
-            let index_in_batch = self.pending.collecting.len() as u32;
-            let number = TradeNumber::new(self.pending.collecting_batch, index_in_batch);
+            let index_in_batch = self.legacy.pending.collecting.len() as u32;
+            let number = TradeNumber::new(self.collecting_batch, index_in_batch);
             let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
-            let id_hash = self.pending.hash_id(trade_date, trade_id.as_ref());
+            let id = (trade_date, decoded.row_keys[row_index]);
+            let id_hash = self.legacy.pending.id_hasher.hash_id(id);
             let pending =
                 PendingTrade { trade: row.terms.to_trade(submitter, number), submitter, id_hash };
             let has_padded_id = decoded.holds_conflicts && trade_id.as_ref().is_some_and(is_padded);
-            let [own_mark, counterparty_mark] = [submitter, row.terms.counterparty].map(|party| {
-                self.intake.marked_ids.find_mark(party, (trade_date, trade_id.as_ref()?))
-            });
+            let [own_mark, counterparty_mark] = [submitter, row.terms.counterparty]
+                .map(|party| self.legacy.marked_ids.find_mark(party, id));
             let withdrawals =
                 [own_mark, counterparty_mark].map(|it| it.is_some_and(|it| it.is_withdrawn));
             // Whether the id was free is verified later; see `trade_ids`.
-            let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
+            let defect = match trade_id {
+                _ if !self.clock.is_date_in_window(trade_date) => {
+                    Some(TradeRejection::DateOutsideWindow)
+                }
+                None => Some(TradeRejection::InvalidTradeId),
+                Some(_) => self.find_terms_defect(submitter, &row.terms),
+            };
+            let expected = match defect {
                 _ if may_repeat
                     && trade_id.is_some()
                     && matches!(actual, TradeAck::Duplicate(_)) =>
@@ -129,7 +98,7 @@ impl Auditor {
                 });
             }
             if trade_id.as_ref().is_some_and(|trade_id| self.trace.is_traced_id(trade_id)) {
-                self.trace_submission(trade_date, &pending, actual, decoded);
+                self.trace_submission(trade_date, (submitter, &pending.trade), actual, decoded);
             }
             match actual {
                 TradeAck::Accepted(_) => {
@@ -138,41 +107,27 @@ impl Auditor {
                     let trade_id = trade_id.expect("the row has no defect");
                     let counterparty = row.terms.counterparty;
                     for parties in [(submitter, counterparty), (counterparty, submitter)] {
-                        if self.intake.marked_ids.end_mark(parties, (trade_date, &trade_id)) {
+                        if self.legacy.marked_ids.end_mark(parties, id) {
                             effects.id_holds.push((parties.0, number));
                         }
                     }
-                    for party in get_parties(&pending.trade) {
-                        let hasher = &mut self.accounts[party.to_index()].trade_hasher;
-                        hasher.add_trade(
-                            number,
-                            trade_date,
-                            &trade_id,
-                            &pending.trade.to_terms(party),
-                        );
-                    }
+                    self.hash_accepted_trade(&pending.trade, trade_date, &trade_id);
                     let stream = row.terms.counterparty.into();
                     deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
                 }
                 TradeAck::Duplicate(number)
-                    if self.pending.unmatched.get(&number) == Some(&submitter) =>
+                    if self.legacy.pending.unmatched.get(&number) == Some(&submitter) =>
                 {
-                    self.pending.unmatched.remove(&number);
+                    self.legacy.pending.unmatched.remove(&number);
                     effects.matched.push(Trade { number, ..pending.trade });
                 }
                 TradeAck::Rejected(rejection) => {
-                    use TradeRejection::*;
-                    let is_marked = match rejection {
-                        Withdrawn => decoded.adds_no_trade,
-                        NoAgreement | AgreementLimitExceeded | MemberSuspended => {
-                            self.is_recovering(submitter)
-                        }
-                        _ => false,
-                    };
-                    let id =
-                        trade_id.filter(|_| is_marked).map(|it| (trade_date, it.compute_key()));
-                    match id.and_then(|id| self.intake.marked_ids.mark_id(origin, (id, None))) {
-                        Some(mark) if rejection == Withdrawn => mark.is_withdrawn = true,
+                    let is_withdrawn = rejection == TradeRejection::Withdrawn;
+                    let is_marked = (is_withdrawn && decoded.adds_no_trade)
+                        || (is_retried_after_recovery(rejection) && self.is_recovering(submitter));
+                    let id = is_marked.then_some(id);
+                    match id.and_then(|id| self.legacy.marked_ids.mark_id(origin, (id, None))) {
+                        Some(mark) if is_withdrawn => mark.is_withdrawn = true,
                         Some(mark) => mark.was_rejected_in_recovery = true,
                         None => {}
                     }
@@ -180,7 +135,7 @@ impl Auditor {
                 _ => {}
             }
         }
-        if self.pending.collecting.len() > first_index {
+        if self.legacy.pending.collecting.len() > first_index {
             self.clock.traded_dates.insert(trade_date);
         }
         self.expect_match_events(&effects.unmatched, false, streams)?;
@@ -200,20 +155,15 @@ impl Auditor {
         Ok(())
     }
 
-    fn is_recovering(&self, member: MemberId) -> bool {
-        self.schedule.is_recovering || self.accounts[member.to_index()].is_recovering
-    }
-
     #[inline]
     fn accept_trade(&mut self, pending: PendingTrade, is_marked: bool, effects: &mut GroupEffects) {
         let needs_match = is_marked || self.is_recovering(pending.submitter);
-        let agreement = self.intake.get_agreement_mut(pending.get_agreement());
-        agreement.used_value += u128::from(pending.trade.amount);
-        if needs_match || agreement.limit.get_mode() == Some(AgreementMode::Matched) {
-            self.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
+        let mode = self.agreements.add_trade(pending.get_agreement(), pending.trade.amount);
+        if needs_match || mode == Some(AgreementMode::Matched) {
+            self.legacy.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
             effects.unmatched.push(pending.trade);
         }
-        self.pending.collecting.push(pending);
+        self.legacy.pending.collecting.push(pending);
         self.summary.accepted += 1;
     }
 
@@ -224,9 +174,9 @@ impl Auditor {
         decoded: &DecodedCommand,
         effects: &mut GroupEffects,
     ) -> TradeAck {
-        let closed = self.closed.as_ref().map_or(&[][..], ClosedBatch::get_trades);
+        let closed = self.legacy.closed.as_ref().map_or(&[][..], ClosedBatch::get_trades);
         if decoded.holds_conflicts
-            && let Some(number) = self.pending.find_counterpart(row, closed)
+            && let Some(number) = self.legacy.pending.find_counterpart(row, closed)
             && self.validate_hold(row.submitter, decoded.recorded.command.sequence, number).is_ok()
         {
             effects.held.push(number);
@@ -238,62 +188,18 @@ impl Auditor {
     /// Returns why a well-formed `row` is rejected even if no trade has its id.
     #[inline]
     fn find_rejection(
-        &mut self,
+        &self,
         row: &PendingTrade,
         decoded: &DecodedCommand,
         has_padded_id: bool,
         [is_withdrawn, is_withdrawn_by_counterparty]: [bool; 2],
     ) -> Option<TradeRejection> {
-        let AgreementState { limit, used_value } =
-            *self.intake.get_agreement_mut(row.get_agreement());
-        let used_value = used_value + u128::from(row.trade.amount);
-        find_failed_condition([
-            (!decoded.adds_no_trade && !is_withdrawn, TradeRejection::Withdrawn),
-            (!has_padded_id, TradeRejection::PaddedTradeId),
-            (
-                !self.directory.is_any_suspended(get_parties(&row.trade)),
-                TradeRejection::MemberSuspended,
-            ),
-            (limit != AgreementLimit::Revoked, TradeRejection::NoAgreement),
-            (
-                limit.get_value().is_none_or(|limit| used_value <= limit.into()),
-                TradeRejection::AgreementLimitExceeded,
-            ),
-            (!is_withdrawn_by_counterparty, TradeRejection::Withdrawn),
-        ])
+        let withdrawals = [is_withdrawn || decoded.adds_no_trade, is_withdrawn_by_counterparty];
+        self.find_new_trade_rejection(
+            row.get_agreement(),
+            row.trade.amount,
+            has_padded_id,
+            withdrawals,
+        )
     }
-
-    /// Returns why a row is rejected whatever was submitted before it.
-    #[inline]
-    fn find_defect(
-        &self,
-        submitter: MemberId,
-        trade_date: TradeDate,
-        trade_id: Option<TradeId>,
-        terms: &TradeTerms,
-    ) -> Option<TradeRejection> {
-        let is_listed =
-            terms.instrument != AssetId::CASH && self.directory.has_asset(terms.instrument);
-        find_failed_condition([
-            (self.clock.is_date_in_window(trade_date), TradeRejection::DateOutsideWindow),
-            (trade_id.is_some(), TradeRejection::InvalidTradeId),
-            (self.directory.has_member(terms.counterparty), TradeRejection::UnknownMember),
-            (terms.counterparty != submitter, TradeRejection::SelfTrade),
-            (is_listed, TradeRejection::UnknownInstrument),
-            ((1..=MAX_AMOUNT).contains(&terms.quantity), TradeRejection::InvalidQuantity),
-            ((1..=MAX_AMOUNT).contains(&terms.amount), TradeRejection::InvalidAmount),
-        ])
-    }
-}
-
-#[inline]
-fn find_failed_condition<const N: usize>(
-    conditions: [(bool, TradeRejection); N],
-) -> Option<TradeRejection> {
-    conditions.into_iter().find(|(is_met, _)| !is_met).map(|(_, rejection)| rejection)
-}
-
-#[inline]
-fn is_padded(trade_id: &TradeId) -> bool {
-    matches!(trade_id.as_bytes(), [b' ', ..] | [.., b' '])
 }

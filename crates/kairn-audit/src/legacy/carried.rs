@@ -5,19 +5,21 @@
 
 use kairn_protocol::{CarriedTotals, CarriedTrades, MemberId, Trade, TradeNumber, TradeNumberSet};
 
-use crate::{Auditor, account::net_trades, pending::PendingTrade};
+use super::pending::PendingTrade;
+use crate::{Auditor, account::net_trades};
 
 impl Auditor {
     pub(crate) fn is_backlog_carried(&self) -> bool {
-        self.pending.frozen.iter().any(|batch| batch.is_carrying())
-            || self.closed.as_ref().is_some_and(|closed| closed.is_carrying())
+        self.legacy.pending.frozen.iter().any(|batch| batch.is_carrying())
+            || self.legacy.closed.as_ref().is_some_and(|closed| closed.is_carrying())
     }
 
     /// Moves every rolled trade that is not withheld out of the rolled trades.
     pub(crate) fn take_carried_trades(&mut self) -> Vec<PendingTrade> {
-        let eligible = self.pending.rolled.iter().filter(|pending| !self.is_withheld(pending));
+        let eligible =
+            self.legacy.pending.rolled.iter().filter(|pending| !self.is_withheld(pending));
         let numbers: Vec<_> = eligible.map(|pending| pending.trade.number).collect();
-        self.pending.rolled.take_trades(&numbers).expect("each trade was found")
+        self.legacy.pending.rolled.take_trades(&numbers).expect("each trade was found")
     }
 }
 

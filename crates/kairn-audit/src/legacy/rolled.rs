@@ -5,7 +5,7 @@
 
 use kairn_protocol::TradeNumber;
 
-use crate::pending::PendingTrade;
+use super::pending::PendingTrade;
 
 /// In ascending order of number.
 #[derive(Default)]

@@ -5,10 +5,11 @@
 
 use kairn_protocol::{BatchId, Capability, FundingCall};
 
+use super::pending::{FrozenBatch, PendingTrade};
 use crate::{
     Auditor, ViolationKind,
-    freeze::iter_member_ids,
-    pending::{FrozenBatch, PendingTrade, get_parties},
+    funding::FundingBatch,
+    parties::{get_parties, iter_member_ids},
     violation::{Check, require},
 };
 
@@ -20,13 +21,17 @@ impl Auditor {
     pub(crate) fn take_retried_trades(
         &mut self,
         batch_id: BatchId,
-        calls: &[Box<FundingCall>],
+        calls: &[FundingCall],
     ) -> Check<Vec<PendingTrade>> {
         let mut numbers: Vec<_> = calls.iter().flat_map(|call| call.retried.iter()).collect();
         self.workers.sort_items(&mut numbers);
         numbers.dedup();
-        let retried =
-            self.pending.rolled.take_trades(&numbers).map_err(ViolationKind::InvalidRetry)?;
+        let retried = self
+            .legacy
+            .pending
+            .rolled
+            .take_trades(&numbers)
+            .map_err(ViolationKind::InvalidRetry)?;
         if let Some(pending) = retried.iter().find(|pending| self.is_withheld(pending)) {
             return Err(ViolationKind::WithheldRetry(pending.trade.number));
         }
@@ -42,11 +47,12 @@ impl Auditor {
     }
 
     /// Marks the members that missed the call of `batch`, in which a trade rolled.
-    pub(crate) fn mark_absent_members(&mut self, batch: &FrozenBatch) {
+    pub(crate) fn mark_absent_members(&mut self, batch: &FrozenBatch, funding: &FundingBatch) {
         for (member, call) in iter_member_ids(batch.calls.len()).zip(&batch.calls) {
-            self.accounts[member.to_index()].is_absent |= call.authorisation.is_none()
-                && !call.trade_indexes.is_empty()
-                && !self.directory.suspended_members.contains(&member);
+            self.accounts[member.to_index()].is_absent |=
+                funding.calls[member.to_index()].authorisation.is_none()
+                    && !call.trade_indexes.is_empty()
+                    && !self.directory.suspended_members.contains(&member);
         }
     }
 
@@ -78,7 +84,7 @@ impl Auditor {
         is_selected: impl Fn(&PendingTrade) -> bool,
     ) -> Check<bool> {
         let omitted =
-            self.pending.rolled.iter().filter(|it| is_selected(it) && !self.is_withheld(it));
+            self.legacy.pending.rolled.iter().filter(|it| is_selected(it) && !self.is_withheld(it));
         let omitted_count = omitted.take(free_count + 1).count();
         let is_allowed = omitted_count == 0 || omitted_count > free_count;
         require(is_allowed, ViolationKind::MissingRetries(omitted_count))?;
@@ -86,6 +92,6 @@ impl Auditor {
     }
 
     pub(crate) fn is_withheld(&self, pending: &PendingTrade) -> bool {
-        self.pending.find_withholding(&pending.trade, &self.directory).is_some()
+        self.legacy.pending.find_withholding(&pending.trade, &self.directory).is_some()
     }
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    Capability, Event, Instruction, InstructionResult, MemberId, Receipt, Trade, TradeNumber,
+    Event, Instruction, InstructionResult, MemberId, Receipt, Trade, TradeNumber,
 };
 
+use super::pending::PendingTrade;
 use crate::{
     Auditor, TradeStep,
     chunk::Streams,
-    pending::{PendingTrade, get_parties},
+    parties::get_parties,
     validation::{SUPERSEDED, Validity, require_rule},
     violation::Check,
 };
@@ -17,8 +18,8 @@ use crate::{
 impl Auditor {
     /// Finds a trade of `member` that is pending, and not about to settle.
     fn find_unreserved_trade(&self, member: MemberId, number: TradeNumber) -> Option<PendingTrade> {
-        (self.pending.find_trade(number))
-            .or_else(|| self.closed.as_ref()?.find_rolled_trade(number))
+        (self.legacy.pending.find_trade(number))
+            .or_else(|| self.legacy.closed.as_ref()?.find_rolled_trade(number))
             .filter(|pending| get_parties(&pending.trade).contains(&member))
             .copied()
     }
@@ -37,16 +38,12 @@ impl Auditor {
     ) -> Validity {
         let pending = self.find_unreserved_trade(member, number);
         let pending = pending.ok_or("the trade is settled, reserved or not the signer's")?;
-        let instructions = self.pending.instructions.get(&number).copied().unwrap_or_default();
+        let instructions =
+            self.legacy.pending.instructions.get(&number).copied().unwrap_or_default();
         require_rule(
             sequence >= instructions.hold_sequences[pending.get_party_index(member)],
             SUPERSEDED,
         )
-    }
-
-    /// Returns `sequence`, or 0 if the active rules do not remember the order of commands.
-    pub(crate) fn get_remembered_sequence(&self, sequence: u64) -> u64 {
-        if self.get_active_rules().has(Capability::CommandOrder) { sequence } else { 0 }
     }
 
     pub(crate) fn replay_instruction(
@@ -65,12 +62,12 @@ impl Auditor {
             member: self.directory.bics[member.to_index()].clone(),
             instruction,
         });
-        let sequence = self.get_remembered_sequence(sequence);
-        let instructions = self.pending.instructions.entry(number).or_default();
+        let sequence = self.get_remembered_version(sequence);
+        let instructions = self.legacy.pending.instructions.entry(number).or_default();
         if instruction == Instruction::Cancel {
             instructions.has_cancel[party_index] = true;
             instructions.has_cancel[1 - party_index] |=
-                member == pending.submitter && self.pending.unmatched.contains_key(&number);
+                member == pending.submitter && self.legacy.pending.unmatched.contains_key(&number);
             return Ok(Receipt::Cancellation { is_complete: instructions.is_cancelled() });
         }
         instructions.has_hold[party_index] = instruction == Instruction::Hold;
@@ -113,7 +110,7 @@ impl Auditor {
         for number in numbers {
             if let Some(pending) = self.find_unreserved_trade(member, *number)
                 && pending.submitter != member
-                && self.pending.unmatched.insert(*number, member).is_none()
+                && self.legacy.pending.unmatched.insert(*number, member).is_none()
             {
                 changed.push(pending.trade);
             }

@@ -1,21 +1,21 @@
-//! Checks the outcome of a batch at `CloseFunding`, and applies it at `Settle`.
-//!
-//! Statements are published at `Settle`, but describe the state at `CloseFunding`. Both entries are
-//! in one chunk, so the check reads ahead.
+//! Checks which trades a batch settles at `CloseFunding`, and retires them at `Settle`.
 
 use kairn_protocol::{
-    AgreementBacklog, AssetId, BatchId, BatchReport, Capability, Digest, Event, MemberId,
-    RollReason, Trade, TradeNumber, compute_backlog_digest, compute_batch_salt,
-    compute_positions_digest,
+    AgreementBacklog, BatchId, BatchReport, Capability, Digest, RollReason, Trade, TradeNumber,
+    compute_backlog_digest,
 };
 
+use super::{
+    pending::{FrozenBatch, PendingTrade},
+    statement::{MemberOutcome, StatementContext, is_own_shortage, is_shortage},
+};
 use crate::{
     Auditor, BatchSummary, TradeStep, ViolationKind,
     chunk::Streams,
-    freeze::iter_member_ids,
-    pending::{FrozenBatch, PendingTrade, get_parties},
-    statement::{MemberOutcome, StatementContext, is_own_shortage, is_shortage},
-    transfers::check_transfers_match,
+    funding::FundingBatch,
+    parties::{get_parties, iter_member_ids},
+    statement::Movements,
+    transfers::{check_transfers_match, count_transfers},
     violation::{Check, find_mismatch, require},
 };
 
@@ -37,7 +37,7 @@ impl Roll {
     }
 }
 
-/// A batch between `CloseFunding` and `Settle`. Its debits are reserved.
+/// A batch between `CloseFunding` and `Settle`.
 pub(crate) struct ClosedBatch {
     batch: FrozenBatch,
     /// By member id.
@@ -47,15 +47,10 @@ pub(crate) struct ClosedBatch {
     /// Rolled trades that both parties cancelled, and that end with this batch.
     cancelled: Vec<PendingTrade>,
     batch_salt: Digest,
+    transfer_count: u64,
 }
 
 impl ClosedBatch {
-    pub(crate) fn get_reserved(&self, member: MemberId, asset: AssetId) -> u128 {
-        self.outcomes
-            .get(member.to_index())
-            .map_or(0, |outcome| outcome.get_net(asset).min(0).unsigned_abs())
-    }
-
     pub(crate) fn is_carrying(&self) -> bool {
         self.batch.is_carrying()
     }
@@ -80,102 +75,59 @@ pub(crate) struct BacklogTotal {
 }
 
 impl Auditor {
-    pub(crate) fn replay_close_funding(
+    /// Returns what the batch does to each member's account.
+    pub(crate) fn close_legacy_trades(
         &mut self,
-        batch_id: BatchId,
+        funding: &FundingBatch,
         report: &BatchReport,
-        streams: &mut Streams,
-    ) -> Check {
-        let is_in_order = batch_id == self.chain.batch_id.next() && self.closed.is_none();
-        let batch = self.pending.frozen.pop_front().filter(|_| is_in_order);
-        let batch = batch.ok_or(ViolationKind::WrongPhase { step: "CloseFunding", batch_id })?;
-        require(
-            !self.schedule.is_paused,
-            ViolationKind::Paused { step: "CloseFunding", batch_id },
-        )?;
-        let member_count = batch.calls.len();
-        for member in iter_member_ids(member_count) {
-            streams.expect_event(
-                member.into(),
-                "FundingClosed",
-                &Event::FundingClosed { batch_id },
-            )?;
-        }
-
-        let certificate = &report.certificate;
-        let rules = self.schedule.get_rules(batch_id);
-        require(certificate.result.rules() == rules, ViolationKind::WrongReport("rules_version"))?;
+        streams: &Streams,
+    ) -> Check<Vec<Movements>> {
+        let batch =
+            self.legacy.pending.frozen.pop_front().expect("each funding batch has its trades");
         let cancelled = self.take_cancelled_trades();
-        let outcomes = self.workers.try_map_items(iter_member_ids(member_count), |member| {
-            let (call, account) =
-                (&batch.calls[member.to_index()], &self.accounts[member.to_index()]);
+        let results = self.workers.try_map_items(iter_member_ids(batch.calls.len()), |member| {
             StatementContext {
-                member,
+                funding: self.get_member_funding(funding, member, report),
                 batch: &batch,
-                call,
-                account,
+                call: &batch.calls[member.to_index()],
                 cancelled: &cancelled,
-                certificate,
             }
             .check_statement(streams.peek_last_event(member.into()))
         })?;
-        let batch_salt = compute_batch_salt(outcomes.iter().map(|outcome| outcome.salt));
-        let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
-        let positions_digest = compute_positions_digest(batch_salt, &call_digests);
-        let context = rules
-            .has(Capability::CertifiedContext)
-            .then(|| self.directory.compute_context(self.summary.history_epoch));
-        find_mismatch(&[
-            ("positions_digest", certificate.result.positions_digest == positions_digest),
-            ("context", certificate.result.context == context),
-            (
-                "next_signers",
-                certificate.result.next_signers == self.directory.list_next_signers(rules),
-            ),
-        ])
-        .map_err(ViolationKind::WrongReport)?;
+        let (outcomes, movements): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        let batch_salt = self.check_result(funding, &movements, report)?;
 
         let roll_reasons = self.check_rolled_trades(&batch, &outcomes)?;
         if roll_reasons.iter().any(Option::is_some) {
-            self.mark_absent_members(&batch);
+            self.mark_absent_members(&batch, funding);
         }
-        check_transfers_match(&outcomes, &self.workers)?;
-        if rules.has(Capability::CarriedBacklog) {
-            self.check_covered_trades_settled(&batch, &roll_reasons, &outcomes, report)?;
+        check_transfers_match(&movements, &self.workers)?;
+        if report.certificate.result.rules().has(Capability::CarriedBacklog) {
+            self.check_covered_trades_settled(
+                (&batch, funding),
+                &roll_reasons,
+                &movements,
+                report,
+            )?;
         }
-        for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
-            for draw in &outcome.standing_draws {
-                account.get_holding_mut(draw.asset).standing_cap -= draw.amount;
-            }
-        }
-        self.closed = Some(ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt });
-        Ok(())
+        let transfer_count = count_transfers(&movements);
+        self.legacy.closed = Some(ClosedBatch {
+            batch,
+            outcomes,
+            roll_reasons,
+            cancelled,
+            batch_salt,
+            transfer_count,
+        });
+        Ok(movements)
     }
 
-    pub(crate) fn replay_settle(
-        &mut self,
-        report: &BatchReport,
-        streams: &mut Streams,
-    ) -> Check<BatchSummary> {
-        let batch_id = report.certificate.result.batch_id;
-        let closed =
-            self.closed.take().ok_or(ViolationKind::WrongPhase { step: "Settle", batch_id })?;
-        for member in iter_member_ids(closed.outcomes.len()) {
-            streams.take_event(member.into(), "Settled")?;
-        }
-        self.workers.map_items(
-            self.accounts.iter_mut().zip(&closed.outcomes),
-            |(account, outcome)| {
-                for position in &outcome.net {
-                    let balance = &mut account.get_holding_mut(position.asset).balance;
-                    *balance = (i128::from(*balance) + position.net) as u64;
-                }
-            },
-        );
+    pub(crate) fn settle_legacy_trades(&mut self, report: &BatchReport) -> Check<BatchSummary> {
+        let closed = self.legacy.closed.take().expect("the batch has closed");
         self.trace_outcomes(&closed, report);
         let summary = self.retire_trades(&closed, report);
         self.check_report(&closed, report)?;
-        self.backlog.retain(|_, total| {
+        self.legacy.backlog.retain(|_, total| {
             total.is_changed = false;
             total.trade_count > 0
         });
@@ -186,11 +138,13 @@ impl Auditor {
         if self.is_backlog_carried() {
             return Vec::new();
         }
-        let cancelled = self.pending.instructions.iter().filter(|(_, it)| it.is_cancelled());
-        let rolled = &mut self.pending.rolled;
+        let cancelled = self.legacy.pending.instructions.iter().filter(|(_, it)| it.is_cancelled());
+        let rolled = &mut self.legacy.pending.rolled;
         let numbers = cancelled.map(|(number, _)| *number);
         let is_withdrawn = |PendingTrade { trade, .. }: &PendingTrade| {
-            self.pending.announced[trade.buyer.to_index()].binary_search(&trade.number).is_err()
+            self.legacy.pending.announced[trade.buyer.to_index()]
+                .binary_search(&trade.number)
+                .is_err()
         };
         let numbers: Vec<_> =
             numbers.filter(|number| rolled.find_trade(*number).is_some_and(is_withdrawn)).collect();
@@ -222,7 +176,7 @@ impl Auditor {
                 }
                 _ => return Err(ViolationKind::PartiesDisagree(trade.number)),
             };
-            let withholding = self.pending.find_withholding(trade, &self.directory);
+            let withholding = self.legacy.pending.find_withholding(trade, &self.directory);
             let is_allowed = match withholding {
                 Some(reasons) => roll == Some(Roll::Listed(reasons)),
                 None => roll.is_none_or(Roll::is_for_cover),
@@ -261,14 +215,14 @@ impl Auditor {
                 self.add_to_backlog(pending, 1);
             }
         }
-        self.pending.rolled.insert_trades(&rolled);
+        self.legacy.pending.rolled.insert_trades(&rolled);
         if closed.is_carrying() {
-            self.pending.announced.iter_mut().for_each(Vec::clear);
+            self.legacy.pending.announced.iter_mut().for_each(Vec::clear);
             for PendingTrade { trade, .. } in
                 rolled.iter().take_while(|it| it.trade.number.batch_id() < closed.batch.batch_id)
             {
                 for party in get_parties(trade) {
-                    self.pending.announced[party.to_index()].push(trade.number);
+                    self.legacy.pending.announced[party.to_index()].push(trade.number);
                 }
             }
         }
@@ -281,13 +235,12 @@ impl Auditor {
 
     #[inline]
     fn forget_trade(&mut self, pending: &PendingTrade, is_in_backlog: bool) {
-        let (agreement, amount) = (pending.get_agreement(), u128::from(pending.trade.amount));
         self.summary.settled += 1;
-        self.intake.get_agreement_mut(agreement).used_value -= amount;
-        if !self.pending.instructions.is_empty() {
-            self.pending.instructions.remove(&pending.trade.number);
+        self.agreements.remove_trade(pending.get_agreement(), pending.trade.amount);
+        if !self.legacy.pending.instructions.is_empty() {
+            self.legacy.pending.instructions.remove(&pending.trade.number);
             // An unmatched trade ends only by cancellation, which is an instruction.
-            self.pending.unmatched.remove(&pending.trade.number);
+            self.legacy.pending.unmatched.remove(&pending.trade.number);
         }
         if is_in_backlog {
             self.add_to_backlog(pending, -1);
@@ -296,7 +249,7 @@ impl Auditor {
 
     /// Adds the trade if `sign` is 1, or removes it if `sign` is -1.
     fn add_to_backlog(&mut self, pending: &PendingTrade, sign: i64) {
-        let total = self.backlog.entry(pending.get_agreement()).or_default();
+        let total = self.legacy.backlog.entry(pending.get_agreement()).or_default();
         total.trade_count = total.trade_count.strict_add_signed(sign);
         total.value =
             total.value.strict_add_signed(i128::from(sign) * i128::from(pending.trade.amount));
@@ -307,7 +260,8 @@ impl Auditor {
     }
 
     fn check_report(&self, closed: &ClosedBatch, report: &BatchReport) -> Check {
-        let ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt } = closed;
+        let ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt, transfer_count } =
+            closed;
         let BatchReport { certificate, counts, .. } = report;
         for ((member, outcome), account) in
             iter_member_ids(outcomes.len()).zip(outcomes).zip(&self.accounts)
@@ -324,7 +278,7 @@ impl Auditor {
         }
         let lists_changes =
             self.schedule.get_rules(BatchId(batch.batch_id.0 - 1)).has(Capability::CarriedBacklog);
-        let mut backlog: Vec<_> = (self.backlog.iter())
+        let mut backlog: Vec<_> = (self.legacy.backlog.iter())
             .filter(
                 |(_, total)| if lists_changes { total.is_changed } else { total.trade_count > 0 },
             )
@@ -336,8 +290,7 @@ impl Auditor {
         let amounts = batch.trades.iter().map(|pending| u128::from(pending.trade.amount));
         let settled = amounts.clone().zip(roll_reasons).filter(|(_, reasons)| reasons.is_none());
         let rolled_count = roll_reasons.iter().flatten().count();
-        let transfer_count = outcomes.iter().map(|it| it.transfers.len()).sum::<usize>() / 2;
-        let backlog_count: u64 = self.backlog.values().map(|total| total.trade_count).sum();
+        let backlog_count: u64 = self.legacy.backlog.values().map(|total| total.trade_count).sum();
         find_mismatch(&[
             (
                 "backlog_digest",
@@ -348,7 +301,7 @@ impl Auditor {
             ("settled_count", counts.settled_count == (batch.trades.len() - rolled_count) as u64),
             ("rolled_count", counts.rolled_count == rolled_count as u64),
             ("cancelled_count", counts.cancelled_count == cancelled.len() as u64),
-            ("transfer_count", counts.transfer_count == transfer_count as u64),
+            ("transfer_count", counts.transfer_count == *transfer_count),
             ("backlog_count", counts.backlog_count == backlog_count),
             ("value", counts.value == amounts.sum::<u128>()),
             ("settled_value", counts.settled_value == settled.map(|(it, _)| it).sum::<u128>()),
@@ -358,22 +311,19 @@ impl Auditor {
 
     fn trace_outcomes(&mut self, closed: &ClosedBatch, report: &BatchReport) {
         let (log_index, batch_id) = (self.log_position.0, closed.batch.batch_id);
-        let build_settled = |is_cancelled| TradeStep::Settled {
-            is_cancelled,
-            settlement_digest: report.certificate.result.compute_digest(),
-            certificate: Box::new(report.certificate.clone()),
-        };
-        self.trace.record_batch(log_index, &closed.batch, |index| {
-            match closed.roll_reasons[index] {
+        self.trace.record_trades(log_index, |number| {
+            Some(match closed.roll_reasons[closed.batch.find_trade_index(number)?] {
                 Some(Roll::Listed([buyer_reason, seller_reason])) => {
                     TradeStep::Rolled { batch_id, buyer_reason, seller_reason }
                 }
                 Some(Roll::Unlisted) => TradeStep::Carried { batch_id },
-                None => build_settled(false),
-            }
+                None => TradeStep::build_settled(report, false),
+            })
         });
         for pending in &closed.cancelled {
-            self.trace.record_trade(log_index, pending.trade.number, || build_settled(true));
+            self.trace.record_trade(log_index, pending.trade.number, || {
+                TradeStep::build_settled(report, true)
+            });
         }
     }
 }

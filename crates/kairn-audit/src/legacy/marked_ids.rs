@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    Instruction, InstructionResult, MemberId, Receipt, TradeDate, TradeId, TradeKey, TradeNumber,
+    Instruction, InstructionResult, MemberId, Receipt, TradeDate, TradeKey, TradeNumber,
     limits::MAX_MARKED_IDS,
 };
 
-use crate::Auditor;
+use crate::{Auditor, row_rules::DatedId};
 
-type DatedId = (TradeDate, TradeKey);
 /// An id, and the counterparty to which its mark is limited.
 type ScopedId = (DatedId, Option<MemberId>);
 
@@ -38,8 +37,8 @@ impl MarkedIds {
     }
 
     #[inline]
-    pub(crate) fn find_mark(&self, member: MemberId, id: (TradeDate, &TradeId)) -> Option<Mark> {
-        self.by_member.get(&member)?.get(&((id.0, id.1.compute_key()), None)).copied()
+    pub(crate) fn find_mark(&self, member: MemberId, id: DatedId) -> Option<Mark> {
+        self.by_member.get(&member)?.get(&(id, None)).copied()
     }
 
     /// `origin` is the member and the sequence of its command. Returns `None` if it has no room.
@@ -58,14 +57,18 @@ impl MarkedIds {
 
     /// Ends a mark of the first of `parties`, and returns whether the accepted trade gets its hold.
     #[inline]
-    pub(crate) fn end_mark(
-        &mut self,
-        parties: (MemberId, MemberId),
-        (date, trade_id): (TradeDate, &TradeId),
-    ) -> bool {
+    pub(crate) fn end_mark(&mut self, parties: (MemberId, MemberId), id: DatedId) -> bool {
         let Some(ids) = self.by_member.get_mut(&parties.0) else { return false };
-        let id = (date, trade_id.compute_key());
         let (general, scoped) = (ids.remove(&(id, None)), ids.remove(&(id, Some(parties.1))));
+        self.is_held(parties, general, scoped)
+    }
+
+    fn is_held(
+        &self,
+        parties: (MemberId, MemberId),
+        general: Option<Mark>,
+        scoped: Option<Mark>,
+    ) -> bool {
         let deciding = match (general, scoped) {
             (Some(it), Some(scoped)) if it.is_held.is_some() && it.sequence > scoped.sequence => it,
             (_, Some(mark)) | (Some(mark), None) => mark,
@@ -75,6 +78,34 @@ impl MarkedIds {
         let is_held_by_id = is_held && general.is_some_and(|it| it.is_held == Some(true));
         let later = self.last_instructions.get(&parties).filter(|it| deciding.sequence < it.0);
         is_held_by_id || later.map_or(is_held, |it| it.1)
+    }
+
+    /// Returns each marked id once, with its general mark. If the member would hold a trade with that id and
+    /// any counterparty, the last item is the highest sequence of the id's marks.
+    pub(super) fn merge_marks(&self) -> Vec<(MemberId, DatedId, Mark, Option<u64>)> {
+        let mut merged = Vec::new();
+        for (&member, ids) in &self.by_member {
+            let instructed = self.last_instructions.range((member, MemberId(0))..);
+            let instructed =
+                instructed.map_while(|(parties, _)| (parties.0 == member).then_some(parties.1));
+            for marks in Vec::from_iter(ids).chunk_by(|left, right| left.0.0 == right.0.0) {
+                let id = marks[0].0.0;
+                let general = ids.get(&(id, None)).copied();
+                // The member's own id stands for a counterparty that nothing names.
+                let named = marks.iter().filter_map(|((_, counterparty), _)| *counterparty);
+                let is_held = named.chain(instructed.clone()).chain([member]).any(|other| {
+                    self.is_held((member, other), general, ids.get(&(id, Some(other))).copied())
+                });
+                let sequence = marks.iter().map(|(_, mark)| mark.sequence).max();
+                merged.push((
+                    member,
+                    id,
+                    general.unwrap_or_default(),
+                    sequence.filter(|_| is_held),
+                ));
+            }
+        }
+        merged
     }
 
     pub(crate) fn set_counterparty_hold(
@@ -98,7 +129,7 @@ impl Auditor {
         if !self.clock.is_date_in_window(date) {
             return false;
         }
-        match self.intake.marked_ids.mark_id(origin, id) {
+        match self.legacy.marked_ids.mark_id(origin, id) {
             Some(mark) if instruction == Instruction::Cancel => mark.is_withdrawn = true,
             Some(mark) if sequence >= mark.sequence => {
                 (mark.is_held, mark.sequence) = (Some(instruction == Instruction::Hold), sequence)
@@ -130,10 +161,10 @@ impl Auditor {
         id: DatedId,
         instruction: Instruction,
     ) -> Receipt {
-        let index_in_batch = self.pending.collecting.len() as u32;
+        let index_in_batch = self.legacy.pending.collecting.len() as u32;
         Receipt::IdInstruction {
             trade_date: id.0,
-            next_number: TradeNumber::new(self.pending.collecting_batch, index_in_batch),
+            next_number: TradeNumber::new(self.collecting_batch, index_in_batch),
             is_applied: self.instruct_id(origin, (id, None), instruction),
         }
     }

@@ -5,16 +5,15 @@
 
 use kairn_protocol::{AssetId, BatchReport, Exclusion, MemberId, Trade};
 
+use super::{close::Roll, pending::FrozenBatch};
 use crate::{
     Auditor, ViolationKind,
-    close::Roll,
-    pending::{FrozenBatch, get_parties},
-    statement::MemberOutcome,
+    funding::{CLOSING_ROUND, FundingBatch, NO_ROUND, list_exclusion_rounds},
+    parties::get_parties,
+    statement::Movements,
     violation::{Check, require},
 };
 
-/// It keeps only the members whose worst case is covered.
-const CLOSING_ROUND: u32 = 17;
 /// The ledger may stop looking for covered trades after this many visits, and `VISITS_PER_TRADE` more
 /// for each trade of the batch, except a carried one that was withheld after the `Freeze`.
 const BASE_VISIT_LIMIT: u64 = 1 << 22;
@@ -22,23 +21,17 @@ const VISITS_PER_TRADE: u64 = 4;
 const JOB_TRADES: usize = 1 << 16;
 
 impl Auditor {
-    /// `rolls` is by index in `batch`, and `outcomes` by member.
+    /// `rolls` is by index in `batch`, and `movements` by member.
     pub(crate) fn check_covered_trades_settled(
         &self,
-        batch: &FrozenBatch,
+        (batch, funding): (&FrozenBatch, &FundingBatch),
         rolls: &[Option<Roll>],
-        outcomes: &[MemberOutcome],
+        movements: &[Movements],
         report: &BatchReport,
     ) -> Check {
-        let mut rounds = vec![u32::MAX; batch.calls.len()];
-        for Exclusion { member, round, .. } in &report.exclusions {
-            let slot = rounds.get_mut(member.to_index());
-            let slot =
-                slot.filter(|slot| **slot == u32::MAX && (1..=CLOSING_ROUND).contains(round));
-            *slot.ok_or(ViolationKind::UnjustifiedExclusion(*member))? = *round;
-        }
+        let rounds = list_exclusion_rounds(&report.exclusions, batch.calls.len())?;
         self.workers.try_map_items(&report.exclusions, |exclusion| {
-            self.check_exclusion(batch, rolls, &rounds, exclusion)
+            self.check_exclusion((batch, funding), rolls, &rounds, exclusion)
         })?;
 
         let carried_rolls = rolls[..batch.retried_count].iter().flatten();
@@ -48,11 +41,11 @@ impl Auditor {
         let is_search_complete = self.directory.parameters.is_readmission_enabled
             && report.counts.readmission_trade_visits < visit_limit;
         let get_unused_cover = |member: MemberId, asset| {
-            self.get_cover(batch, member, asset) + outcomes[member.to_index()].get_net(asset)
+            self.get_cover(funding, member, asset) + movements[member.to_index()].get_net(asset)
         };
         let check_rolled_trade = |trade: &Trade| {
             let has_excluded_party =
-                get_parties(trade).iter().any(|party| rounds[party.to_index()] != u32::MAX);
+                get_parties(trade).iter().any(|party| rounds[party.to_index()] != NO_ROUND);
             require(has_excluded_party, ViolationKind::SurvivorTradeRolled(trade.number))?;
             let is_covered = is_search_complete
                 && get_unused_cover(trade.buyer, AssetId::CASH) >= trade.amount.into()
@@ -71,7 +64,7 @@ impl Auditor {
     /// Checks that the member was short without the members of earlier `rounds`.
     fn check_exclusion(
         &self,
-        batch: &FrozenBatch,
+        (batch, funding): (&FrozenBatch, &FundingBatch),
         rolls: &[Option<Roll>],
         rounds: &[u32],
         exclusion: &Exclusion,
@@ -95,15 +88,9 @@ impl Auditor {
         });
         let debit: i128 = debits.map(|(debit, _)| debit).sum();
         let is_justified = shortfall > 0
-            && u128::try_from(debit - self.get_cover(batch, member, asset))
+            && u128::try_from(debit - self.get_cover(funding, member, asset))
                 .is_ok_and(|actual| actual == shortfall || (round == CLOSING_ROUND && actual > 0))
             && (round == 1 || rounds.contains(&(round - 1)));
         require(is_justified, ViolationKind::UnjustifiedExclusion(member))
-    }
-
-    fn get_cover(&self, batch: &FrozenBatch, member: MemberId, asset: AssetId) -> i128 {
-        let holding = self.accounts[member.to_index()].get_holding(asset);
-        let batch_cap = batch.calls[member.to_index()].get_batch_cap(asset);
-        holding.balance.min(batch_cap.saturating_add(holding.standing_cap)).into()
     }
 }

@@ -1,21 +1,17 @@
 //! The unsettled trades. Each is in exactly one place: the collecting batch, a frozen batch, or the
 //! rolled trades that wait for a retry.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    hash::BuildHasher,
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::HashMap;
+use kairn_protocol::{BatchId, MemberId, Position, RollReason, Trade, TradeNumber, TradeNumberSet};
+
+use super::rolled::RolledTrades;
+use crate::{
+    directory::Directory,
+    parties::get_parties,
+    row_rules::{IdHash, IdHasher},
 };
-
-use hashbrown::{DefaultHashBuilder, HashMap};
-use kairn_protocol::{
-    AssetId, BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeDate,
-    TradeId, TradeNumber, TradeNumberSet,
-};
-
-use crate::{directory::Directory, rolled::RolledTrades};
-
-/// A randomly keyed hash of a trade date and id. It fits the padding of [`PendingTrade`].
-type IdHash = [u8; 6];
 
 #[derive(Clone, Copy)]
 pub(crate) struct PendingTrade {
@@ -37,12 +33,6 @@ impl PendingTrade {
     }
 }
 
-/// Returns the buyer and the seller. A *party index* is an index into this array.
-#[inline]
-pub(crate) fn get_parties(trade: &Trade) -> [MemberId; 2] {
-    [trade.buyer, trade.seller]
-}
-
 /// Each array is by party index.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Instructions {
@@ -60,7 +50,6 @@ impl Instructions {
 
 pub(crate) struct FrozenBatch {
     pub(crate) batch_id: BatchId,
-    pub(crate) close_time_ms: u64,
     /// The retried trades, then the new ones: in ascending order of number.
     pub(crate) trades: Vec<PendingTrade>,
     pub(crate) retried_count: usize,
@@ -76,26 +65,6 @@ pub(crate) struct MemberCall {
     pub(crate) is_carrying: bool,
     /// With the carried trades.
     pub(crate) positions: Vec<Position>,
-    pub(crate) digest: Digest,
-    pub(crate) trades_digest: Option<Digest>,
-    pub(crate) authorisation: Option<BatchAuthorisation>,
-    /// Whether a stop of funding removes `authorisation`.
-    pub(crate) is_automatic: bool,
-    /// The sequence of the last authorisation, even if it was removed since.
-    pub(crate) answer_sequence: u64,
-}
-
-impl MemberCall {
-    pub(crate) fn get_batch_cap(&self, asset: AssetId) -> u64 {
-        let Some(authorisation) = &self.authorisation else { return 0 };
-        let caps = &authorisation.delivery_caps;
-        match caps.binary_search_by_key(&asset, |cap| cap.asset) {
-            _ if asset == AssetId::CASH => authorisation.cash_cap,
-            Ok(index) => caps[index].amount,
-            // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
-            Err(_) => u64::MAX,
-        }
-    }
 }
 
 impl FrozenBatch {
@@ -108,8 +77,8 @@ impl FrozenBatch {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct PendingTrades {
-    pub(crate) collecting_batch: BatchId,
     pub(crate) collecting: Vec<PendingTrade>,
     /// The batches whose funding is open, oldest first.
     pub(crate) frozen: VecDeque<FrozenBatch>,
@@ -120,7 +89,7 @@ pub(crate) struct PendingTrades {
     pub(crate) instructions: BTreeMap<TradeNumber, Instructions>,
     /// The party that has yet to submit each unmatched trade.
     pub(crate) unmatched: HashMap<TradeNumber, MemberId>,
-    id_hasher: DefaultHashBuilder,
+    pub(crate) id_hasher: IdHasher,
     /// Built at the first conflict while a batch collects. Most batches have none.
     id_index: Option<IdIndex>,
 }
@@ -133,38 +102,9 @@ struct IdIndex {
 }
 
 impl PendingTrades {
-    pub(crate) fn new() -> Self {
-        Self {
-            collecting_batch: BatchId::FIRST,
-            collecting: Vec::new(),
-            frozen: VecDeque::new(),
-            rolled: RolledTrades::default(),
-            announced: Vec::new(),
-            instructions: BTreeMap::new(),
-            unmatched: HashMap::new(),
-            id_hasher: DefaultHashBuilder::default(),
-            id_index: None,
-        }
-    }
-
     /// The caller must then move `collecting` into a frozen batch.
     pub(crate) fn start_next_batch(&mut self) {
-        self.collecting_batch = self.collecting_batch.next();
         self.id_index = None;
-    }
-
-    /// Returns the funding calls of `member` that are still open.
-    pub(crate) fn iter_calls_mut(
-        &mut self,
-        member: MemberId,
-    ) -> impl Iterator<Item = &mut MemberCall> {
-        self.frozen.iter_mut().filter_map(move |batch| batch.calls.get_mut(member.to_index()))
-    }
-
-    #[inline]
-    pub(crate) fn hash_id(&self, trade_date: TradeDate, trade_id: Option<&TradeId>) -> IdHash {
-        let hash = self.id_hasher.hash_one((trade_date, trade_id.map(TradeId::as_bytes)));
-        *hash.to_le_bytes().first_chunk().expect("8 bytes")
     }
 
     /// Finds the trade with the date and id of `row` that its counterparty submitted against its

@@ -1,0 +1,15 @@
+//! The trades of rules 6: their rows, matches, instructions, eligibility and close.
+
+mod backlog;
+mod book;
+mod calls;
+mod close;
+mod instructions;
+mod record;
+mod rows;
+mod selection;
+
+pub(crate) use self::{
+    book::{Book, BookTrade, IdRecord, TradeIdentity},
+    record::PartyRecord,
+};

@@ -1,0 +1,322 @@
+//! Recomputes the result of each row of a group.
+//!
+//! A deferral has no effect, so any row may get one. Only the order that it imposes on later rows is checked.
+
+use kairn_protocol::{
+    AgreementMode, Deferral, Event, Instruction, InstructionOutcome, MatchDigest, MemberId,
+    NodeEpoch, Outcome, Receipt, Row, RowGroup, RowResult, SubmissionNotice, TermsRow, Trade,
+    TradeAck, TradeId, TradeInstruction, TradeNumber, TradeRejection,
+};
+
+use super::{BookTrade, TradeIdentity, instructions::Notices};
+use crate::{
+    Auditor, TradeStep, ViolationKind,
+    chunk::{DecodedCommand, Streams},
+    claim::{Claim, IdScope},
+    deferred::DeferredChecks,
+    parties::get_parties,
+    row_rules::{DatedId, is_padded, is_retried_after_recovery},
+    violation::{Check, require},
+};
+
+const CONFLICT: RowResult = RowResult::Rejected(TradeRejection::ConflictingTerms);
+const OUTSIDE_WINDOW: RowResult = RowResult::Rejected(TradeRejection::DateOutsideWindow);
+
+/// A row with a valid id, and its terms.
+struct SubmittedRow<'a> {
+    submitter: MemberId,
+    index: usize,
+    id: DatedId,
+    trade_id: TradeId,
+    fields: &'a TermsRow<&'a [u8]>,
+}
+
+impl SubmittedRow<'_> {
+    fn to_trade(&self, number: TradeNumber) -> Trade {
+        self.fields.terms.to_trade(self.submitter, number)
+    }
+}
+
+/// A deferred row has no acknowledgement.
+fn convert_to_ack(result: RowResult) -> Option<TradeAck> {
+    match result {
+        RowResult::Accepted { number, .. } => Some(TradeAck::Accepted(number)),
+        RowResult::Duplicate(number) => Some(TradeAck::Duplicate(number)),
+        RowResult::Rejected(rejection) => Some(TradeAck::Rejected(rejection)),
+        RowResult::Deferred(_) => None,
+    }
+}
+
+impl Auditor {
+    /// `group` is the command of `decoded`, and is valid.
+    pub(crate) fn replay_rows(
+        &mut self,
+        submitter: MemberId,
+        decoded: &DecodedCommand,
+        group: &RowGroup,
+        streams: &mut Streams,
+        deferred: &mut DeferredChecks,
+    ) -> Check {
+        let results = self.list_stated_results(decoded)?;
+        let sequence = decoded.recorded.command.sequence;
+        // A new node has read none of its predecessor's deferrals, and sends those rows first.
+        let first_unread = sequence.saturating_sub(group.unread_group_count.into());
+        let first_unread = first_unread.max(NodeEpoch::from_sequence(sequence).claim_sequence());
+        if let Some(deferrals) = self.book.deferrals.get_mut(&submitter) {
+            deferrals.retain(|_, (deferred_sequence, _)| *deferred_sequence >= first_unread);
+        }
+        let mut notices = Notices::default();
+        for (index, (row, actual)) in group.iter_rows().zip(results).enumerate() {
+            let check_result = |expected| {
+                let violation =
+                    ViolationKind::WrongRowResult { submitter, row: index, expected, actual };
+                require(actual == expected, violation)
+            };
+            let fields = match (row?, actual) {
+                (Row::Match { .. }, RowResult::Deferred(_)) => continue,
+                (Row::Terms(fields), RowResult::Deferred(deferral)) => {
+                    let scope =
+                        (deferral == Deferral::PairQuota).then_some(fields.terms.counterparty);
+                    self.book
+                        .deferrals
+                        .entry(submitter)
+                        .or_default()
+                        .insert(scope, (sequence, deferral));
+                    continue;
+                }
+                (Row::Match { number, digest }, _) => {
+                    let first_submitter = self.find_matched_submitter(submitter, number, digest);
+                    check_result(match first_submitter {
+                        Some(_) => RowResult::Duplicate(number),
+                        None => RowResult::Deferred(Deferral::TermsNeeded),
+                    })?;
+                    self.set_matched(number, true, first_submitter.as_slice(), &mut notices);
+                    continue;
+                }
+                (Row::Terms(fields), _) => fields,
+            };
+            let Some(trade_id) = TradeId::from_parts(&group.id_prefix, fields.id) else {
+                check_result(RowResult::Rejected(TradeRejection::InvalidTradeId))?;
+                continue;
+            };
+            let id = (group.trade_date, decoded.row_keys[index]);
+            let row = SubmittedRow { submitter, index, id, trade_id, fields: &fields };
+            let (expected, claim) = self.compute_result(&row, actual);
+            check_result(expected)?;
+            if let Some(claim) = claim {
+                deferred.push_claim(id.0, claim);
+            }
+            if self.trace.is_traced_id(&trade_id)
+                && let Some(ack) = convert_to_ack(actual)
+            {
+                self.trace_submission(
+                    id.0,
+                    (submitter, &row.to_trade(TradeNumber(0))),
+                    ack,
+                    decoded,
+                );
+            }
+            self.apply_result(&row, actual, streams, &mut notices)?;
+        }
+        notices.expect_events(true, streams)
+    }
+
+    fn list_stated_results(&self, decoded: &DecodedCommand) -> Check<Vec<RowResult>> {
+        if let Outcome::Applied(Receipt::Rows(results)) = &decoded.recorded.outcome
+            && results.first_number == self.get_next_number()
+            && let Ok(results) = results.iter().collect::<Result<Vec<_>, _>>()
+            && results.len() == decoded.row_keys.len()
+        {
+            return Ok(results);
+        }
+        let (signer, cause) = (
+            decoded.recorded.command.signer,
+            "it has no answer for each row, from the next number",
+        );
+        Err(ViolationKind::InvalidCommand { signer, cause })
+    }
+
+    /// Returns the submitter of the trade, if that waits for `party` and has the date, id and terms of `digest`.
+    fn find_matched_submitter(
+        &self,
+        party: MemberId,
+        number: TradeNumber,
+        digest: MatchDigest,
+    ) -> Option<MemberId> {
+        let entry = self.book.trades.get(&number)?;
+        let TradeIdentity::Exact((date, key)) = entry.identity else { return None };
+        let is_awaited = entry.is_unmatched && entry.get_agreement().1 == party;
+        (is_awaited && entry.trade.compute_match_digest(date, key, None) == digest)
+            .then_some(entry.submitter)
+    }
+
+    /// It takes from `actual` whether an earlier trade has the row's id, and returns that as a claim; see
+    /// `trade_ids`.
+    fn compute_result(&self, row: &SubmittedRow, actual: RowResult) -> (RowResult, Option<Claim>) {
+        let SubmittedRow { submitter, id: id @ (date, key), fields, .. } = *row;
+        let (origin, counterparty) =
+            (self.build_row_origin(submitter, row.index), fields.terms.counterparty);
+        let is_future = !self.clock.is_date_in_window(date);
+        if !self.clock.is_date_indexed(date) {
+            return (OUTSIDE_WINDOW, None);
+        }
+        // A row with a date after the window counts only if it names a trade of its submitter.
+        if is_future && actual == OUTSIDE_WINDOW {
+            return (actual, Some(Claim::from_existence(key, false, origin)));
+        }
+        let defect = fields.optional_terms.as_ref().map(|_| TradeRejection::UnsupportedTerms);
+        if let Some(defect) = defect.or_else(|| self.find_terms_defect(submitter, &fields.terms)) {
+            let claim = is_future.then(|| Claim::from_existence(key, true, origin));
+            return (RowResult::Rejected(defect), claim);
+        }
+
+        let [own_record, other_record] = [submitter, counterparty]
+            .map(|party| self.book.id_records.get(&party).and_then(|records| records.get(&id)));
+        let rejection = is_future.then_some(TradeRejection::DateOutsideWindow).or_else(|| {
+            let has_padded_id = !fields.ignores_conflict && is_padded(&row.trade_id);
+            let withdrawals =
+                [own_record, other_record].map(|it| it.is_some_and(|it| it.record.has_cancel));
+            self.find_new_trade_rejection(
+                (submitter, counterparty),
+                fields.terms.amount,
+                has_padded_id,
+                withdrawals,
+            )
+        });
+        let deferrals = self.book.deferrals.get(&submitter);
+        let deferral =
+            deferrals.and_then(|it| it.get(&None).or_else(|| it.get(&Some(counterparty))));
+        let expected = match (actual, rejection, deferral) {
+            (RowResult::Duplicate(_) | CONFLICT, ..) => actual,
+            (_, Some(rejection), _) => RowResult::Rejected(rejection),
+            (_, None, Some((_, deferral))) => RowResult::Deferred(*deferral),
+            (_, None, None) => {
+                let (limit, _) = self.agreements.get_usage((submitter, counterparty));
+                let is_unmatched = limit.get_mode() == Some(AgreementMode::Matched)
+                    || self.is_recovering(submitter)
+                    || own_record.is_some_and(|record| record.needs_match);
+                RowResult::Accepted { number: self.get_next_number(), is_unmatched }
+            }
+        };
+        let scope = if rejection.is_none() { IdScope::BothParties } else { IdScope::Submitter };
+        let trade = row.to_trade(TradeNumber(0));
+        (
+            expected,
+            convert_to_ack(expected).and_then(|ack| Claim::new(key, &trade, ack, scope, origin)),
+        )
+    }
+
+    fn apply_result(
+        &mut self,
+        row: &SubmittedRow,
+        result: RowResult,
+        streams: &mut Streams,
+        notices: &mut Notices,
+    ) -> Check {
+        let SubmittedRow { submitter, id, fields, .. } = *row;
+        match result {
+            RowResult::Accepted { number, is_unmatched } => {
+                return self.accept_row(row, number, is_unmatched, streams, notices);
+            }
+            RowResult::Duplicate(number) => {
+                if fields.is_held {
+                    self.instruct_by_row(row, number, TradeInstruction::Hold, notices);
+                }
+                if let Some(entry) = self.book.trades.get(&number)
+                    && entry.is_unmatched
+                    && entry.submitter != submitter
+                    && entry.trade == row.to_trade(number)
+                {
+                    self.set_matched(number, true, &[entry.submitter], notices);
+                }
+            }
+            CONFLICT if !fields.ignores_conflict => {
+                if let Some(entry) = self.book.find_by_id(submitter, id)
+                    && get_parties(&entry.trade).contains(&fields.terms.counterparty)
+                {
+                    self.instruct_by_row(
+                        row,
+                        entry.trade.number,
+                        TradeInstruction::Dispute,
+                        notices,
+                    );
+                }
+            }
+            RowResult::Rejected(rejection)
+                if is_retried_after_recovery(rejection) && self.is_recovering(submitter) =>
+            {
+                if let Some(record) = self.book.get_or_insert_id_record(submitter, id) {
+                    record.needs_match = true;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn instruct_by_row(
+        &mut self,
+        row: &SubmittedRow,
+        number: TradeNumber,
+        instruction: TradeInstruction,
+        notices: &mut Notices,
+    ) {
+        let origin = (row.submitter, row.fields.version.0);
+        if let InstructionOutcome::Applied(_) =
+            self.instruct_trade(origin, number, instruction, notices)
+        {
+            notices.push_own_hold(row.submitter, number, instruction);
+        }
+    }
+
+    fn accept_row(
+        &mut self,
+        row: &SubmittedRow,
+        number: TradeNumber,
+        is_unmatched: bool,
+        streams: &mut Streams,
+        notices: &mut Notices,
+    ) -> Check {
+        let SubmittedRow { submitter, id: id @ (trade_date, _), trade_id, fields, .. } = *row;
+        let (trade, receiver) = (row.to_trade(number), fields.terms.counterparty);
+        let (terms, optional_terms) = (trade.to_terms(receiver), Default::default());
+        let notice =
+            SubmissionNotice { number, trade_date, trade_id, terms, is_unmatched, optional_terms };
+        streams.expect_event(
+            receiver.into(),
+            "CounterpartySubmitted",
+            &Event::CounterpartySubmitted(notice),
+        )?;
+        self.agreements.add_trade((submitter, receiver), trade.amount);
+        self.hash_accepted_trade(&trade, trade_date, &trade_id);
+        self.clock.traded_dates.insert(trade_date);
+        self.summary.accepted += 1;
+        if is_unmatched {
+            self.trace.record_trade(self.log_position.0, number, || TradeStep::MatchChanged {
+                is_matched: false,
+            });
+        }
+
+        let mut entry = BookTrade {
+            is_unmatched,
+            ..BookTrade::new(trade, submitter, TradeIdentity::Exact(id))
+        };
+        for (index, party) in get_parties(&trade).into_iter().enumerate() {
+            if let Some(id_record) =
+                self.book.id_records.get_mut(&party).and_then(|it| it.remove(&id))
+            {
+                entry.records.get_or_insert_default()[index] = id_record.record;
+            }
+            if fields.is_held && party == submitter {
+                let record = &mut entry.records.get_or_insert_default()[index];
+                record.apply_instruction(TradeInstruction::Hold, fields.version.0);
+            }
+            if entry.list_holds()[index] {
+                notices.push_own_hold(party, number, TradeInstruction::Hold);
+                self.tell_counterparty(party, &trade, Instruction::Hold, notices);
+            }
+        }
+        self.insert_trade(entry);
+        Ok(())
+    }
+}
