@@ -158,14 +158,25 @@ async fn instruct_around_query(
     let (sender, mut queries) = tokio::sync::mpsc::unbounded_channel();
     *query_gate.lock() = Some(sender);
     let run_step = async {
-        let _guard = loop {
+        let (delayed_query, guard) = loop {
             let (query, guard) = queries.recv().await.unwrap();
             if is_delayed(&query) {
-                break guard;
+                break (query, guard);
             }
         };
-        drop((query_gate.lock().take(), queries));
-        step.await
+        // The node repeats an unanswered query after a second, and `step` may take longer. Other
+        // queries than a search must pass, because the outbox sends them too.
+        let mut guards = vec![guard];
+        let delay_repeats = async {
+            while let Some((query, guard)) = queries.recv().await {
+                guards.extend((is_id_search(&query) && query == delayed_query).then_some(guard));
+            }
+        };
+        tokio::select! {
+            () = step => {}
+            () = delay_repeats => unreachable!("query_gate has the sender"),
+        }
+        drop((query_gate.lock().take(), queries, guards));
     };
     tokio::join!(confirm_request(buyer, "instructions", request), await_bounded(run_step)).0
 }
@@ -201,23 +212,28 @@ async fn release_for_a_counterparty_counts_each_released_trade() {
             }
         };
         let fixture = ProcessFixture::start_today().await;
-        let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+        let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
         let (buyer, query_gate) = start_gated_buyer(&fixture).await;
         let [hold, release] = ["hold", "release"]
             .map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
         confirm_request(&buyer, "instructions", hold).await;
         let run_batch = async {
             accept_queued_trades(&fixture, &buyer).await;
-            let resumption = Command::SetPaused { is_paused: false };
-            fixture.connect("operator").execute(&resumption).await.unwrap();
-            seller.api.submit_trades(&[fixture.create_trade("LAST", 1)]).await.unwrap();
-            wait_for_state(&seller.api, "LAST", TradeState::Settled).await;
-            wait_for_state(&buyer.api, "LAST", TradeState::Settled).await;
+            let operator = fixture.connect("operator");
+            let get_pipeline = async || operator.get_status().await.unwrap().pipeline;
+            let last_batch = get_pipeline().await.last_frozen.next().next();
+            operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+            // It adds no trade, so the counts also hold if the request continues earlier.
+            wait_until(async || (get_pipeline().await.last_settled >= last_batch).then_some(()))
+                .await;
         };
         let report =
             instruct_around_query((&buyer, &query_gate), release, is_delayed, run_batch).await;
         assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
-        wait_for_state(&buyer.api, "T", TradeState::Settled).await;
+        // Nobody cancels, so both have then settled. Unlike a look-up, this needs no read of history.
+        let count_pending =
+            async || buyer.api.list_pending(None, 1).await.ok().map(|it| it.total_count);
+        wait_until(async || (count_pending().await? == 0).then_some(())).await;
     }
 }
 
