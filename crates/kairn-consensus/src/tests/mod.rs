@@ -1,6 +1,7 @@
 //! Clusters of real replicas on an in-memory network and disk, in simulated time.
 
 mod active_set;
+mod active_set_recovery;
 mod cluster;
 mod failover;
 mod guards;
