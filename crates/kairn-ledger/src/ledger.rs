@@ -66,9 +66,21 @@ impl Ledger {
     /// [`PreparedEntry::lookups`]. `matches` answers those, and the caller stores the returned records.
     pub fn apply_with_matches(
         &mut self,
+        prepared: PreparedEntry,
+        matches: &[Option<TradeRecord>],
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Result<(SettlementOutput, NewRecords), Diverged> {
+        self.apply_and_notify(prepared, matches, on_step, || {})
+    }
+
+    /// Like [`Self::apply_with_matches`], and calls `on_output` when a replica would publish the
+    /// output; see [`Settlement::apply_and_publish`].
+    pub fn apply_and_notify(
+        &mut self,
         mut prepared: PreparedEntry,
         matches: &[Option<TradeRecord>],
         on_step: &mut dyn FnMut(Option<Step>),
+        on_output: impl FnOnce(),
     ) -> Result<(SettlementOutput, NewRecords), Diverged> {
         if self.admission.find_awaited_close(&prepared).is_some() {
             prepared.set_final_totals(
@@ -84,8 +96,16 @@ impl Ledger {
         self.index.insert_records(&admission_output.new_records[lookup_record_count..]);
         admission_output.new_records.truncate(lookup_record_count);
         self.events.clear();
-        let mut output =
-            self.settlement.apply(admission_output.admitted, &mut self.events, on_step)?;
+        let publish = |output, _: &EventBuffer| {
+            on_output();
+            output
+        };
+        let mut output = self.settlement.apply_and_publish(
+            admission_output.admitted,
+            &mut self.events,
+            on_step,
+            publish,
+        )?;
         output.replies.extend(admission_output.replies);
         output.replies.sort_by_key(|reply| reply.index_in_entry);
         Ok((output, admission_output.new_records))

@@ -5,8 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kairn_protocol::MemberId;
-use kairn_scenario::{ReplayError, ReplayOptions, TradeTotals, replay_scenario};
+use kairn_protocol::{MemberId, Rules};
+use kairn_scenario::{ReplayError, ReplayOptions, TradeTotals, replay_rows, replay_scenario};
 use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tempfile::TempDir;
@@ -16,16 +16,25 @@ const MAX: u64 = i64::MAX as u64;
 const NAMES: [(&str, &str); 4] =
     [("$A", "AAAADEFF"), ("$B", "BBBBDEFF"), ("$C", "CCCCDEFF"), ("$X", "DE0001102580")];
 
-const OPTIONS: ReplayOptions =
-    ReplayOptions { is_readmission_enabled: true, writes_only_batches: false };
+const RULES_5: Rules = Rules::new(5);
+const RULES_6: Rules = Rules::new(6);
+const OPTIONS: ReplayOptions = ReplayOptions {
+    rules: Rules::NEWEST,
+    is_readmission_enabled: true,
+    writes_only_batches: false,
+};
 
 /// A scenario directory, with its results in a subdirectory.
-struct Fixture(TempDir);
+struct Fixture(TempDir, Rules);
 
 impl Fixture {
-    /// Members A and B answer funding calls, and C does not. Batches last one second.
     fn new() -> Self {
-        let fixture = Self(tempfile::tempdir().unwrap());
+        Self::with_rules(Rules::NEWEST)
+    }
+
+    /// Members A and B answer funding calls, and C does not. Batches last one second.
+    fn with_rules(rules: Rules) -> Self {
+        let fixture = Self(tempfile::tempdir().unwrap(), rules);
         fixture.write_file(
             "scenario.toml",
             "batch_interval_ms = 1000\ndrain_batches = 1\nnew_key = 1",
@@ -76,7 +85,7 @@ impl Fixture {
         replay_scenario(
             self.0.path(),
             &self.get_output_directory(),
-            ReplayOptions { is_readmission_enabled, ..OPTIONS },
+            ReplayOptions { rules: self.1, is_readmission_enabled, ..OPTIONS },
             &mut |_| {},
         )
     }
@@ -89,9 +98,41 @@ impl Fixture {
     }
 }
 
-#[test]
-fn first_row_wins_and_invalid_rows_are_rejected_alone() {
-    let fixture = Fixture::new();
+/// Runs each function as one test for each version of the rules.
+macro_rules! test_under_both_rules {
+    ($($name:ident,)*) => {
+        $(mod $name {
+            #[test]
+            fn rules_5() {
+                super::$name(super::RULES_5);
+            }
+
+            #[test]
+            fn rules_6() {
+                super::$name(super::RULES_6);
+            }
+        })*
+    };
+}
+
+test_under_both_rules! {
+    first_row_wins_and_invalid_rows_are_rejected_alone,
+    first_row_of_each_pair_wins_when_pairs_share_an_id,
+    batch_authorisation_is_drawn_before_the_standing_cap,
+    unfunded_trade_rolls_and_readmission_saves_the_other,
+    matched_trade_waits_for_its_second_row,
+    instructions_apply_in_time_order_with_the_rows_of_their_id,
+    instruction_finds_its_members_trade_when_pairs_share_an_id,
+    net_positions_may_exceed_64_bits,
+    example_scenario_settles_after_the_dealer_resumes,
+    every_run_writes_the_same_bytes,
+    mutated_scenario_is_replayed_or_refused_as_input,
+    second_rows_keep_their_order_with_other_rows_of_their_id,
+    waiting_trade_leaves_the_positions_while_it_is_held_or_cancelled,
+}
+
+fn first_row_wins_and_invalid_rows_are_rejected_alone(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture.write_trades(
         "0,a,$B,$A,$B,$X,1,1\n0,a,$A,$A,$B,$X,1,2\n0,a,$A,$A,$B,$X,1,1\n0,A,$A,$A,$B,$X,1,1\n\
          1,b,$A,$A,$B,$X,0,1\n1,b,$A,$A,$B,$X,1,0\n1,b,$A,$A,$A,$X,1,1\n1,b,$C,$A,$B,$X,1,1\n\
@@ -124,9 +165,8 @@ fn first_row_wins_and_invalid_rows_are_rejected_alone() {
     assert_eq!(fixture.read_rows("batches.csv").len(), 3);
 }
 
-#[test]
-fn first_row_of_each_pair_wins_when_pairs_share_an_id() {
-    let fixture = Fixture::new();
+fn first_row_of_each_pair_wins_when_pairs_share_an_id(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,0\n$C,\nDDDDDEFF,");
     fixture.write_trades(
         "0,a,$A,$A,$B,$X,1,1\n0,a,DDDDDEFF,$C,DDDDDEFF,$X,1,1\n0,a,$C,$C,DDDDDEFF,$X,1,2\n\
@@ -138,9 +178,8 @@ fn first_row_of_each_pair_wins_when_pairs_share_an_id() {
     assert_eq!(statuses, ["accepted", "accepted", "rejected", "duplicate"]);
 }
 
-#[test]
-fn batch_authorisation_is_drawn_before_the_standing_cap() {
-    let fixture = Fixture::new();
+fn batch_authorisation_is_drawn_before_the_standing_cap(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture.write_trades("0,a,$A,$A,$B,$X,5,70");
     fixture.write_events(&format!(
         "0,authorise,$A,EUR,25\n1000,revoke,$A,EUR,\n1000,withdraw,$A,EUR,31\n\
@@ -166,9 +205,8 @@ fn batch_authorisation_is_drawn_before_the_standing_cap() {
     assert_eq!(fixture.read_rows("balances.csv"), expected);
 }
 
-#[test]
-fn unfunded_trade_rolls_and_readmission_saves_the_other() {
-    let fixture = Fixture::new();
+fn unfunded_trade_rolls_and_readmission_saves_the_other(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture.write_trades("0,small,$A,$A,$B,$X,1,10\n0,large,$A,$A,$B,$X,2,500");
     assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(1, 1, 0));
     assert_eq!(fixture.read_rows("outcomes.csv"), ["small,settled,1", "large,pending,"]);
@@ -178,9 +216,8 @@ fn unfunded_trade_rolls_and_readmission_saves_the_other() {
     assert_eq!(fixture.replay(false).unwrap().settled, 0);
 }
 
-#[test]
-fn matched_trade_waits_for_its_second_row() {
-    let fixture = Fixture::new();
+fn matched_trade_waits_for_its_second_row(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     let settings = "batch_interval_ms = 1000\ndrain_batches = 1\nagreements = \"matched\"";
     fixture.write_file("scenario.toml", settings);
     fixture.write_trades(
@@ -200,15 +237,90 @@ fn matched_trade_waits_for_its_second_row() {
     ];
     assert_eq!(fixture.read_rows("outcomes.csv"), expected);
     assert_eq!(fixture.read_rows("acks.csv")[7], "late,$B,duplicate,1,");
-    // An unmatched trade counts only in the positions of the batch that accepted it.
+    // Under rules 5, an unmatched trade counts in the positions of the batch that accepted it.
     let mut positions = fixture.read_rows("positions.csv");
     positions.retain(|row| row.contains("$A,$X"));
-    assert_eq!(positions, ["1,$A,$X,31", "3,$A,$X,2"]);
+    let first_position = if rules == RULES_5 { "1,$A,$X,31" } else { "1,$A,$X,17" };
+    assert_eq!(positions, [first_position, "3,$A,$X,2"]);
+}
+
+fn second_rows_keep_their_order_with_other_rows_of_their_id(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
+    let settings = "batch_interval_ms = 1000\ndrain_batches = 1\nagreements = \"matched\"";
+    fixture.write_file("scenario.toml", settings);
+    // Under rules 6, each row at 100 ms is a match by number, or falls back to its terms.
+    fixture.write_trades(
+        "0,a,$A,$A,$B,$X,1,1\n0,b,$A,$A,$B,$X,2,2\n0,c,$A,$A,$B,$X,4,4\n0,d,$A,$A,$B,$X,8,8\n\
+         1,b,$A,$A,$B,$X,2,3\n100,a,$B,$A,$B,$X,1,1\n100,b,$B,$A,$B,$X,2,3\n\
+         100,c,$B,$A,$B,$X,4,4\n100,d,$B,$A,$B,$X,8,8\n101,a,$B,$A,$B,$X,1,1\n\
+         101,b,$B,$A,$B,$X,2,2",
+    );
+    fixture.write_instructions("0,cancel,$A,c\n101,cancel,$A,d");
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(3, 0, 0));
+    let acks = fixture.read_rows("acks.csv");
+    let statuses: Vec<_> = acks.iter().map(|ack| ack.split(',').nth(2).unwrap()).collect();
+    let expected = "accepted accepted rejected accepted rejected \
+        duplicate rejected rejected duplicate duplicate duplicate";
+    assert_eq!(statuses.join(" "), expected);
+    assert_eq!(fixture.read_rows("transfers.csv"), ["1,EUR,$A,$B,11", "1,$X,$B,$A,11"]);
+}
+
+fn waiting_trade_leaves_the_positions_while_it_is_held_or_cancelled(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
+    fixture.write_trades(
+        "0,stays,$A,$A,$B,$X,1,500\n0,held,$A,$A,$B,$X,2,500\n0,cancelled,$A,$A,$B,$X,4,500\n\
+         0,brief,$C,$C,$B,$X,8,500",
+    );
+    fixture.write_instructions(
+        "1000,hold,$B,held\n1000,cancel,$A,cancelled\n1000,hold,$B,brief\n1001,release,$B,brief\n\
+         2000,cancel,$B,cancelled\n3000,release,$B,held",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(0, 3, 1));
+    let mut positions = fixture.read_rows("positions.csv");
+    positions.retain(|row| row.contains("$B,$X"));
+    let expected = ["1,$B,$X,-15", "2,$B,$X,-13", "3,$B,$X,-9", "4,$B,$X,-11", "5,$B,$X,-11"];
+    assert_eq!(positions, expected);
+    let batches = fixture.read_rows("batches.csv");
+    let counts = batches.iter().map(|row| row.split(',').take(4).collect::<Vec<_>>().join(","));
+    assert_eq!(Vec::from_iter(counts), ["1,4,2,2", "2,3,2,2", "3,2,2,2", "4,3,2,2", "5,3,2,2"]);
 }
 
 #[test]
-fn instructions_apply_in_time_order_with_the_rows_of_their_id() {
-    let fixture = Fixture::new();
+fn rules_without_a_replay_are_refused() {
+    for version in [0, 4, 7] {
+        let error = Fixture::with_rules(Rules::new(version)).replay(true).unwrap_err();
+        let expected = format!("cannot replay rules {version}: expected a version from 5 to 6");
+        assert_eq!(error.to_string(), expected);
+    }
+}
+
+#[test]
+fn market_has_the_same_files_on_every_run_and_the_acks_of_rules_5() {
+    let spec = WorkloadSpec {
+        rate: 12_000,
+        batch_count: 4,
+        member_count: 20,
+        instrument_count: 200,
+        batch_interval_ms: 1000,
+        ..WorkloadSpec::new(WorkloadKind::Market)
+    };
+    let replay_and_read = |rules| {
+        let (scenario, rows) = Workload::new(spec.clone()).unwrap().to_scenario().unwrap();
+        let rows = rows.take_while(|row| row.get_time_ms() < 8000).map(Ok);
+        let (fixture, options) = (Fixture::new(), ReplayOptions { rules, ..OPTIONS });
+        let output_directory = fixture.get_output_directory();
+        let totals = replay_rows(&scenario, rows, &output_directory, options, &mut |_| {}).unwrap();
+        assert!(totals.settled > 30_000 && totals.pending > 0, "{totals:?}");
+        ["acks", "outcomes", "positions", "transfers", "balances", "exclusions"]
+            .map(|name| fixture.read_rows(&format!("{name}.csv")))
+    };
+    let files = replay_and_read(RULES_6);
+    assert!(files == replay_and_read(RULES_6));
+    assert!(files[0] == replay_and_read(RULES_5)[0]);
+}
+
+fn instructions_apply_in_time_order_with_the_rows_of_their_id(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     let rows = [
         (10, "held", ""),
         (10, "early", ""),
@@ -246,9 +358,8 @@ fn instructions_apply_in_time_order_with_the_rows_of_their_id() {
     assert_eq!(fixture.read_rows("batches.csv").len(), 5);
 }
 
-#[test]
-fn instruction_finds_its_members_trade_when_pairs_share_an_id() {
-    let fixture = Fixture::new();
+fn instruction_finds_its_members_trade_when_pairs_share_an_id(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,0\n$C,60\nDDDDDEFF,0");
     fixture.write_balances("$A,EUR,9\n$B,$X,9\n$C,EUR,9\nDDDDDEFF,$X,9");
     fixture.write_trades("0,a,$A,$A,$B,$X,1,1\n0,a,$C,$C,DDDDDEFF,$X,2,2");
@@ -257,9 +368,8 @@ fn instruction_finds_its_members_trade_when_pairs_share_an_id() {
     assert_eq!(fixture.read_rows("transfers.csv"), ["1,EUR,$A,$B,1", "1,$X,$B,$A,1"]);
 }
 
-#[test]
-fn net_positions_may_exceed_64_bits() {
-    let fixture = Fixture::new();
+fn net_positions_may_exceed_64_bits(rules: Rules) {
+    let fixture = Fixture::with_rules(rules);
     fixture
         .write_trades(&["a", "b", "c"].map(|id| format!("0,{id},$A,$A,$B,$X,1,{MAX}\n")).concat());
     assert_eq!(fixture.replay(true).unwrap().pending, 3);
@@ -389,21 +499,24 @@ fn results_never_overwrite_a_scenario() {
     assert!(fixture.replay(true).is_ok());
 }
 
-#[test]
-fn example_scenario_settles_after_the_dealer_resumes() {
+fn example_scenario_settles_after_the_dealer_resumes(rules: Rules) {
     let (fixture, examples) =
-        (Fixture::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
+        (Fixture::with_rules(rules), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
     let output_directory = fixture.get_output_directory();
-    replay_scenario(&examples.join("dealer-default"), &output_directory, OPTIONS, &mut |_| {})
-        .unwrap();
+    replay_scenario(
+        &examples.join("dealer-default"),
+        &output_directory,
+        ReplayOptions { rules, ..OPTIONS },
+        &mut |_| {},
+    )
+    .unwrap();
     let mut outcomes = fixture.read_rows("outcomes.csv");
     outcomes.sort();
     let expected = [(1, 1), (2, 1), (3, 1), (5, 4), (6, 4), (7, 2), (8, 3)];
     assert_eq!(outcomes, expected.map(|(trade, batch)| format!("T{trade},settled,{batch}")));
 }
 
-#[test]
-fn every_run_writes_the_same_bytes() {
+fn every_run_writes_the_same_bytes(rules: Rules) {
     let spec = WorkloadSpec {
         rate: 70_000,
         batch_count: 2,
@@ -413,7 +526,7 @@ fn every_run_writes_the_same_bytes() {
         ..WorkloadSpec::new(WorkloadKind::Peak)
     };
     let workload = Workload::new(spec).unwrap();
-    let (scenario, fixture) = (workload.build_scenario(), Fixture::new());
+    let (scenario, fixture) = (workload.build_scenario(), Fixture::with_rules(rules));
     let get_bic = |member: MemberId| &scenario.members[member.to_index()].bic;
     let members: String =
         scenario.members.iter().map(|it| format!("{},20000000\n", it.bic)).collect();
@@ -466,15 +579,15 @@ fn every_run_writes_the_same_bytes() {
     assert!(replay_and_read() == replay_and_read());
 }
 
-#[test]
-fn mutated_scenario_is_replayed_or_refused_as_input() {
+fn mutated_scenario_is_replayed_or_refused_as_input(rules: Rules) {
     const FILES: [&str; 5] =
         ["members.csv", "instruments.csv", "balances.csv", "trades.csv", "events.csv"];
     const INSERTIONS: [&[u8]; 10] =
         [b"", b",", b"\"", b"\n", b"\r", b"-", b"0", b"\xff", b"\0", b"9223372036854775807"];
     let mut error_count = 0;
     for seed in 0..400 {
-        let (fixture, mut rng) = (Fixture::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let (fixture, mut rng) =
+            (Fixture::with_rules(rules), Xoshiro256PlusPlus::seed_from_u64(seed));
         fixture.write_trades("0,T1,$A,$A,$B,$X,5,50\n1,T2,$B,$C,$B,$X,1,9\n");
         fixture.write_file(
             "events.csv",

@@ -3,35 +3,41 @@
 use std::{
     convert::Infallible,
     sync::{Arc, Mutex, mpsc::Receiver},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
+use hashbrown::HashMap;
 use kairn_ledger::{
-    Admission, Ledger, Progress, Reply, SettlementOptions, SettlementOutput, SignatureCheck,
-    find_member_trade, prepare_entry,
+    Admission, Ledger, PreparedEntry, Progress, Reply, SettlementOptions, SettlementOutput,
+    SignatureCheck, find_member_trade, prepare_entry,
 };
 use kairn_protocol::{
     BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, MemberId, Outcome,
-    Principal, Receipt, TradeAck, TradeAcks, decode, encode,
+    Principal, Receipt, RowResult, Rules, SignedCommand, TradeAck, TradeKey, TradeRecord, decode,
 };
 use rayon::prelude::*;
 
 use super::{
-    ReplayError, ReplayProgress,
+    ReplayError, ReplayOptions, ReplayProgress,
+    commands::{
+        build_instruction, build_row_group, build_terms_row, build_unsigned, encode_payload,
+    },
+    matches::build_match_row,
     output::{AnsweredWindow, Output},
-    planner::{FundingAnswer, PlannedInstruction, Step, build_unsigned},
+    planner::{FundingAnswer, PlannedInstruction, PlannedMatches, Step},
     set_up::{TRADE_DATE, build_genesis, compute_close_time_ms, derive_key},
     trade_index::{IndexedEntry, TradeRecords},
     windows::Window,
 };
-use crate::{Scenario, TradeTotals};
+use crate::{CollectError, Scenario, TradeTotals};
 
 pub(super) struct Executor<'a> {
     scenario: &'a Scenario,
+    rules: Rules,
     ledger: Ledger,
     records: TradeRecords,
-    /// The answers to the groups of the current window.
-    group_acks: Vec<TradeAcks>,
+    /// The answers to the rows of the current window, in log order.
+    acks: Vec<TradeAck>,
     totals: TradeTotals,
     output: Output,
     /// If present, it is held during each close.
@@ -48,17 +54,18 @@ fn expect_applied(operation: &'static str, outcome: Outcome) -> Result<(), Repla
 impl<'a> Executor<'a> {
     pub(super) fn start(
         scenario: &'a Scenario,
-        is_readmission_enabled: bool,
+        options: ReplayOptions,
         output: Output,
         quiet_lock: Option<&'a Mutex<()>>,
     ) -> Result<Self, ReplayError> {
         let replica_key = derive_key("replica", "");
-        let genesis = build_genesis(scenario, is_readmission_enabled, &replica_key);
+        let genesis = build_genesis(scenario, options, &replica_key);
+        let rules = options.rules;
         let options =
             SettlementOptions { is_parallel: true, skips_trade_events: true, ..Default::default() };
         let ledger = Ledger::new(&genesis, vec![replica_key], options)?;
-        let (records, group_acks, totals) = Default::default();
-        Ok(Self { scenario, ledger, records, group_acks, totals, output, quiet_lock })
+        let (records, acks, totals) = Default::default();
+        Ok(Self { scenario, rules, ledger, records, acks, totals, output, quiet_lock })
     }
 
     pub(super) fn get_admission(&self) -> &Admission {
@@ -80,12 +87,11 @@ impl<'a> Executor<'a> {
                 // The ledger may refuse a withdrawal or a deposit, and the run goes on.
                 Step::Events(entry) => drop(self.apply_indexed(entry)?),
                 Step::Instructions(instructions) => self.apply_instructions(&instructions)?,
-                Step::Trades { entry, window } => {
-                    self.apply_trades(entry)?;
-                    if let Some(window) = window {
-                        progress.row_count += window.rows.len() as u64;
-                        progress.rejected_count += self.publish_window(window)?;
-                    }
+                Step::Trades(entry) => self.apply_trades(entry)?,
+                Step::Matches(groups) => self.apply_matches(&groups)?,
+                Step::EndWindow(window) => {
+                    progress.row_count += window.rows.len() as u64;
+                    progress.rejected_count += self.publish_window(window)?;
                 }
                 Step::Close { batch_id, answers } => {
                     self.settle_batch(batch_id, &answers)?;
@@ -102,25 +108,86 @@ impl<'a> Executor<'a> {
         &mut self,
         instructions: &[PlannedInstruction],
     ) -> Result<(), ReplayError> {
+        let mut slots = HashMap::new();
         let commands =
             instructions.iter().map(|PlannedInstruction { scheduled, sequence, slot }| {
-                let (member, id_key) = (scheduled.member, scheduled.trade_id.compute_key());
-                let Ok(record) = find_member_trade(member, TRADE_DATE, id_key, |date, key| {
-                    Ok::<_, Infallible>(match key == id_key {
-                        true => self.records.find_record(*slot),
-                        false => self.ledger.find_record(date, key),
-                    })
-                });
-                let command = scheduled.to_command(TRADE_DATE, record.map(|record| record.number));
-                build_unsigned(Principal::Member(member), *sequence, encode(&command))
+                let (member, key) = (scheduled.member, scheduled.trade_id.compute_key());
+                slots.insert(key, *slot);
+                let number = self.find_member_record(member, key, *slot).map(|it| it.number);
+                let command = build_instruction(self.rules, scheduled, number);
+                self.build_command(member, *sequence, &command)
             });
-        self.apply_entry(Entry::Commands(commands.collect())).map(drop)
+        let entry = self.index_commands(commands.collect(), &slots);
+        self.apply_indexed(entry).map(drop)
+    }
+
+    /// Sends a row with its terms if the ledger does not await its match by number.
+    fn apply_matches(&mut self, groups: &[PlannedMatches]) -> Result<(), ReplayError> {
+        let mut terms_slots = HashMap::new();
+        let commands = groups.iter().map(|PlannedMatches { trades, sequence, slots }| {
+            let rows = trades.iter().zip(slots).map(|(trade, &(key, slot))| {
+                let record = self.find_member_record(trade.submitter, key, slot);
+                let record = record.filter(|it| self.get_admission().is_match_expected(it.number));
+                record.and_then(|it| build_match_row(trade, key, it)).unwrap_or_else(|| {
+                    terms_slots.insert(key, slot);
+                    build_terms_row(trade)
+                })
+            });
+            let command = build_row_group(&Vec::from_iter(rows));
+            self.build_command(trades[0].submitter, *sequence, &command)
+        });
+        let entry = self.index_commands(commands.collect(), &terms_slots);
+        self.apply_trades(entry)
+    }
+
+    /// Returns the trade of `member` whose id has `id_key` and `slot`.
+    fn find_member_record(
+        &self,
+        member: MemberId,
+        id_key: TradeKey,
+        slot: usize,
+    ) -> Option<TradeRecord> {
+        let Ok(record) = find_member_trade(member, TRADE_DATE, id_key, |date, key| {
+            Ok::<_, Infallible>(match key == id_key {
+                true => self.records.find_record(slot),
+                false => self.ledger.find_record(date, key),
+            })
+        });
+        record
+    }
+
+    fn build_command(&self, member: MemberId, sequence: u64, command: &Command) -> SignedCommand {
+        build_unsigned(Principal::Member(member), sequence, encode_payload(self.rules, command))
+    }
+
+    /// `slots` must have every trade id that `commands` name.
+    fn index_commands(
+        &self,
+        commands: Vec<SignedCommand>,
+        slots: &HashMap<TradeKey, usize>,
+    ) -> IndexedEntry {
+        let entry = self.prepare_entry(Entry::Commands(commands));
+        IndexedEntry { slots: entry.lookups().iter().map(|(_, key)| slots[key]).collect(), entry }
+    }
+
+    fn prepare_entry(&self, entry: Entry) -> PreparedEntry {
+        prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip)
     }
 
     fn apply_trades(&mut self, entry: IndexedEntry) -> Result<(), ReplayError> {
         for reply in self.apply_indexed(entry)? {
             match reply.outcome {
-                Outcome::Applied(Receipt::Trades(acks)) => self.group_acks.push(acks),
+                Outcome::Applied(Receipt::Trades(acks)) => self.acks.extend(acks.iter()),
+                Outcome::Applied(Receipt::Rows(results)) => {
+                    for result in results.iter() {
+                        self.acks.push(match result.map_err(CollectError::from)? {
+                            RowResult::Accepted { number, .. } => TradeAck::Accepted(number),
+                            RowResult::Duplicate(number) => TradeAck::Duplicate(number),
+                            RowResult::Rejected(rejection) => TradeAck::Rejected(rejection),
+                            RowResult::Deferred(cause) => return Err(ReplayError::Deferred(cause)),
+                        });
+                    }
+                }
                 outcome => {
                     return Err(ReplayError::NotApplied { operation: "a trade group", outcome });
                 }
@@ -131,12 +198,10 @@ impl<'a> Executor<'a> {
 
     /// Returns the number of rejected rows.
     fn publish_window(&mut self, window: Window) -> Result<u64, ReplayError> {
-        let group_acks = std::mem::take(&mut self.group_acks);
-        let exceptions = group_acks.iter().flat_map(|acks| &acks.exceptions);
-        let rejected_count =
-            exceptions.filter(|(_, ack)| matches!(ack, TradeAck::Rejected(_))).count()
-                + (window.rows.len() - window.log_order.len());
-        self.output.send_window(Arc::new(AnsweredWindow { window, group_acks }))?;
+        let acks = std::mem::take(&mut self.acks);
+        let rejected_count = acks.iter().filter(|ack| matches!(ack, TradeAck::Rejected(_))).count()
+            + (window.rows.len() - window.log_order.len());
+        self.output.send_window(Arc::new(AnsweredWindow { window, acks }))?;
         Ok(rejected_count as u64)
     }
 
@@ -146,6 +211,7 @@ impl<'a> Executor<'a> {
         batch_id: BatchId,
         answers: &[FundingAnswer],
     ) -> Result<(), ReplayError> {
+        let _guard = self.quiet_lock.map(Mutex::lock);
         let start = Instant::now();
         let call_digests = self.freeze_batch(batch_id)?;
         let authorisations = answers.iter().map(|FundingAnswer { member, sequence, cash_cap }| {
@@ -155,7 +221,7 @@ impl<'a> Executor<'a> {
                 cash_cap: *cash_cap,
                 delivery_caps: Vec::new(),
             });
-            build_unsigned(Principal::Member(*member), *sequence, encode(&command))
+            self.build_command(*member, *sequence, &command)
         });
         for reply in self.apply_entry(Entry::Commands(authorisations.collect()))?.replies {
             expect_applied("a batch authorisation", reply.outcome)?;
@@ -177,12 +243,10 @@ impl<'a> Executor<'a> {
     /// Returns the signed `Settle` entry, and the times that it took. Unlike a replica, the ledger
     /// has prepared none of that work while it waited for the members.
     fn close_funding(&mut self, batch_id: BatchId) -> Result<(Entry, BatchTimings), ReplayError> {
-        let guard = self.quiet_lock.map(Mutex::lock);
         let (start, mut timings) = (Instant::now(), BatchTimings::default());
         let mut running_step = (None, start);
-        let entry = Entry::CloseFunding { batch_id };
-        let entry = prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip);
-        self.ledger.apply_prepared(entry, &mut |next_step| {
+        let entry = self.prepare_entry(Entry::CloseFunding { batch_id });
+        let on_step = &mut |next_step| {
             let (step, step_start) =
                 std::mem::replace(&mut running_step, (next_step, Instant::now()));
             let elapsed_us = step_start.elapsed().as_micros() as u64;
@@ -191,10 +255,13 @@ impl<'a> Executor<'a> {
                 Some(kairn_ledger::Step::Readmission) => timings.readmission_us += elapsed_us,
                 None => {}
             }
-        })?;
+        };
+        // A replica signs the result as soon as it has the output, and then updates its backlog.
+        let mut result_time = Duration::ZERO;
+        self.ledger.apply_and_notify(entry, &[], on_step, || result_time = start.elapsed())?;
+        let signing_start = Instant::now();
         let settle = self.ledger.build_settle_entry().expect("funding has closed");
-        timings.close_funding_us = start.elapsed().as_micros() as u64;
-        drop(guard);
+        timings.close_funding_us = (result_time + signing_start.elapsed()).as_micros() as u64;
         self.publish_events()?;
         Ok((settle, timings))
     }
@@ -213,8 +280,7 @@ impl<'a> Executor<'a> {
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<SettlementOutput, ReplayError> {
-        let entry = prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip);
-        let output = self.ledger.apply_prepared(entry, &mut |_| {})?;
+        let output = self.ledger.apply_prepared(self.prepare_entry(entry), &mut |_| {})?;
         self.publish_events()?;
         Ok(output)
     }

@@ -8,7 +8,9 @@
 //!                                                                  +-> write the other files
 //! ```
 
+mod commands;
 mod executor;
+mod matches;
 mod output;
 mod planner;
 mod set_up;
@@ -27,7 +29,7 @@ use std::{
 
 use executor::Executor;
 use kairn_ledger::{Diverged, InvalidGenesis};
-use kairn_protocol::{BatchId, Outcome};
+use kairn_protocol::{BatchId, Capability, Deferral, Outcome, Rules};
 use output::Output;
 use planner::Planner;
 
@@ -43,6 +45,11 @@ const JOB_QUEUE_LENGTH: usize = 6;
 /// The capacity of the other queues: enough windows to keep reading while a peak batch settles.
 const QUEUE_LENGTH: usize = 16;
 
+/// The first rules that have every action of a scenario.
+const FIRST_REPLAY_RULES: Rules = Capability::IdInstructions.first_rules();
+/// The last rules that the ledger implements, even if no network can activate them.
+const LAST_REPLAY_RULES: Rules = Capability::EligibleTrades.first_rules();
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
     #[error(transparent)]
@@ -57,6 +64,12 @@ pub enum ReplayError {
     Diverged(#[from] Diverged),
     #[error("the ledger did not apply {operation}: {outcome:?}")]
     NotApplied { operation: &'static str, outcome: Outcome },
+    #[error("the ledger deferred a row: {0}")]
+    Deferred(Deferral),
+    #[error(
+        "cannot replay rules {0}: expected a version from {FIRST_REPLAY_RULES} to {LAST_REPLAY_RULES}"
+    )]
+    UnsupportedRules(Rules),
     /// Another stage failed, and its own error gives the cause.
     #[error("a stage of the replay stopped")]
     StageStopped,
@@ -73,6 +86,7 @@ pub struct ReplayProgress {
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplayOptions {
+    pub rules: Rules,
     pub is_readmission_enabled: bool,
     /// Whether to write only `batches.csv` and `report.json`, and to read no rows during a close. No
     /// other work then competes with the one that `close_us` measures.
@@ -104,6 +118,10 @@ pub fn replay_rows(
     on_progress: &mut dyn FnMut(ReplayProgress),
 ) -> Result<TradeTotals, ReplayError> {
     prepare_output_directory(output_directory)?;
+    let rules = options.rules;
+    if !rules.includes(FIRST_REPLAY_RULES) || !LAST_REPLAY_RULES.includes(rules) {
+        return Err(ReplayError::UnsupportedRules(rules));
+    }
     let quiet_lock = &Mutex::new(());
     let totals = thread::scope(|scope| {
         let (output, writer_threads) = if options.writes_only_batches {
@@ -122,12 +140,13 @@ pub fn replay_rows(
         let (window_sender, windows) = sync_channel(JOB_QUEUE_LENGTH);
         let (plan_sender, planned_steps) = sync_channel(JOB_QUEUE_LENGTH);
         let (step_sender, steps) = sync_channel(QUEUE_LENGTH);
-        scope.spawn(move || windows::read_windows(rows, scenario, &window_sender, quiet_lock));
+        scope.spawn(move || {
+            windows::read_windows(rows, scenario, rules, &window_sender, quiet_lock)
+        });
         scope.spawn(move || trade_index::assign_slots(planned_steps, step_sender));
 
         let close_lock = options.writes_only_batches.then_some(quiet_lock);
-        let executor =
-            Executor::start(scenario, options.is_readmission_enabled, output, close_lock);
+        let executor = Executor::start(scenario, options, output, close_lock);
         let execution = executor.and_then(|executor| {
             let planner = Planner::new(scenario, executor.get_admission(), plan_sender);
             let planner_thread = scope.spawn(move || planner.run(windows));

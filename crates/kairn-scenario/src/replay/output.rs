@@ -7,7 +7,7 @@ use std::sync::{
 
 use kairn_protocol::{
     BatchCounts, BatchId, BatchTimings, DecodeError, Event, EventBuffer, LogIndex, StreamId,
-    TradeAck, TradeAcks, decode,
+    TradeAck, decode,
 };
 
 use super::{ReplayError, send_to_stage, windows::Window};
@@ -68,7 +68,7 @@ impl Output {
 pub(super) struct AnsweredWindow {
     pub(super) window: Window,
     /// In log order.
-    pub(super) group_acks: Vec<TradeAcks>,
+    pub(super) acks: Vec<TradeAck>,
 }
 
 impl AnsweredWindow {
@@ -76,10 +76,8 @@ impl AnsweredWindow {
     fn iter_rows(&self) -> impl Iterator<Item = (&TradeRecordRow, Option<TradeAck>)> {
         let Window { rows, log_order, .. } = &self.window;
         let mut acks = vec![None; rows.len()];
-        for (row_index, ack) in
-            log_order.iter().zip(self.group_acks.iter().flat_map(TradeAcks::iter))
-        {
-            acks[*row_index as usize] = Some(ack);
+        for (row_index, ack) in log_order.iter().zip(&self.acks) {
+            acks[*row_index as usize] = Some(*ack);
         }
         rows.iter().zip(acks)
     }

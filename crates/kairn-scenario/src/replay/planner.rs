@@ -12,14 +12,19 @@ use std::{
 };
 
 use kairn_ledger::{Admission, Directory, PreparedEntry, SignatureCheck, prepare_entry};
-use kairn_protocol::{BatchId, Entry, MemberId, Principal, Signature, SignedCommand, encode};
+use kairn_protocol::{
+    BatchId, Capability, Command, CommandStream, Entry, MemberId, NodeEpoch, Principal, Rules,
+    SignedCommand, TradeKey,
+};
 
 use super::{
-    ReplayError, send_to_stage,
+    ReplayError,
+    commands::{build_unsigned, encode_payload},
+    send_to_stage,
     set_up::iter_set_up_commands,
     windows::{BatchPart, Phase, Window, WindowMessage},
 };
-use crate::{Action, Scenario, ScenarioEvent, ScheduledInstruction, jobs::Job};
+use crate::{Action, Scenario, ScenarioEvent, ScheduledInstruction, ScheduledTrade, jobs::Job};
 
 /// `E` is a log entry, in the form that it has at one stage of the pipeline.
 pub(super) enum Step<E> {
@@ -27,11 +32,10 @@ pub(super) enum Step<E> {
     SetUp(E),
     Events(E),
     Instructions(Vec<PlannedInstruction>),
-    Trades {
-        entry: E,
-        /// Present in the window's last entry.
-        window: Option<Window>,
-    },
+    Trades(E),
+    Matches(Vec<PlannedMatches>),
+    /// Follows the last of the window's trades and matches.
+    EndWindow(Window),
     Close {
         batch_id: BatchId,
         answers: Vec<FundingAnswer>,
@@ -44,7 +48,9 @@ impl<E> Step<E> {
             Self::SetUp(entry) => Step::SetUp(convert(entry)),
             Self::Events(entry) => Step::Events(convert(entry)),
             Self::Instructions(instructions) => Step::Instructions(instructions),
-            Self::Trades { entry, window } => Step::Trades { entry: convert(entry), window },
+            Self::Trades(entry) => Step::Trades(convert(entry)),
+            Self::Matches(groups) => Step::Matches(groups),
+            Self::EndWindow(window) => Step::EndWindow(window),
             Self::Close { batch_id, answers } => Step::Close { batch_id, answers },
         }
     }
@@ -58,6 +64,14 @@ pub(super) struct PlannedInstruction {
     pub(super) slot: usize,
 }
 
+/// One submitter's group of matches by number. The numbers are known only after the earlier steps.
+pub(super) struct PlannedMatches {
+    pub(super) trades: Vec<ScheduledTrade>,
+    pub(super) sequence: u64,
+    /// The key and slot of each trade's id. The stage that assigns the slots sets them.
+    pub(super) slots: Vec<(TradeKey, usize)>,
+}
+
 /// A batch authorisation, but for the call digest, which is known only after the freeze.
 pub(super) struct FundingAnswer {
     pub(super) member: MemberId,
@@ -68,15 +82,13 @@ pub(super) struct FundingAnswer {
 pub(super) struct Planner<'a> {
     scenario: &'a Scenario,
     directory: Arc<Directory>,
+    rules: Rules,
     next_sequences: BTreeMap<Principal, u64>,
+    /// By member. The rules before [`Capability::OrderedStreams`] have no trade stream.
+    next_trade_sequences: Vec<u64>,
     has_stopped_funding: Vec<bool>,
     collecting_batch: BatchId,
     sender: SyncSender<Step<Job<PreparedEntry>>>,
-}
-
-/// Replay's commands never leave the process, so they are neither signed nor verified.
-pub(super) fn build_unsigned(signer: Principal, sequence: u64, payload: Vec<u8>) -> SignedCommand {
-    SignedCommand { signer, sequence, payload: payload.into(), signature: Signature([0; 64]) }
 }
 
 impl<'a> Planner<'a> {
@@ -88,7 +100,12 @@ impl<'a> Planner<'a> {
         Self {
             scenario,
             directory: Arc::clone(admission.directory()),
+            rules: admission.get_active_rules(),
             next_sequences: BTreeMap::new(),
+            next_trade_sequences: vec![
+                CommandStream::Trades.compute_first_sequence(NodeEpoch(0));
+                scenario.members.len()
+            ],
             has_stopped_funding: vec![false; scenario.members.len()],
             collecting_batch: BatchId::FIRST,
             sender,
@@ -97,7 +114,7 @@ impl<'a> Planner<'a> {
 
     pub(super) fn run(mut self, windows: Receiver<WindowMessage>) -> Result<(), ReplayError> {
         for (signer, command) in iter_set_up_commands(self.scenario) {
-            let command = build_unsigned(signer, self.take_sequence(signer), encode(&command));
+            let command = self.build_command(signer, &command);
             send_to_stage(&self.sender, Step::SetUp(self.start_preparing(vec![command])))?;
         }
         for message in windows {
@@ -124,10 +141,7 @@ impl<'a> Planner<'a> {
         let mut commands = Vec::new();
         for event in events {
             match event.to_command() {
-                Some((signer, command)) => {
-                    let sequence = self.take_sequence(signer);
-                    commands.push(build_unsigned(signer, sequence, encode(&command)));
-                }
+                Some((signer, command)) => commands.push(self.build_command(signer, &command)),
                 None => {
                     self.has_stopped_funding[event.member.to_index()] =
                         event.action == Action::StopFunding;
@@ -153,8 +167,7 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_trades(&mut self, (window, phases): (Window, Vec<Phase>)) -> Result<(), ReplayError> {
-        let (mut window, phase_count) = (Some(window), phases.len());
-        for (number, Phase { instructions, groups }) in (1..).zip(phases) {
+        for Phase { instructions, groups, match_groups } in phases {
             if !instructions.is_empty() {
                 let planned = instructions.into_iter().map(|scheduled| {
                     let sequence = self.take_sequence(Principal::Member(scheduled.member));
@@ -164,15 +177,36 @@ impl<'a> Planner<'a> {
                 send_to_stage(&self.sender, step)?;
             }
             let groups = groups.into_iter().map(|(submitter, payload)| {
-                let signer = Principal::Member(submitter);
-                build_unsigned(signer, self.take_sequence(signer), payload)
+                build_unsigned(
+                    Principal::Member(submitter),
+                    self.take_trade_sequence(submitter),
+                    payload,
+                )
             });
             let groups = groups.collect();
-            let (entry, window) =
-                (self.start_preparing(groups), window.take_if(|_| number == phase_count));
-            send_to_stage(&self.sender, Step::Trades { entry, window })?;
+            send_to_stage(&self.sender, Step::Trades(self.start_preparing(groups)))?;
+            if !match_groups.is_empty() {
+                let planned = match_groups.into_iter().map(|trades| {
+                    let sequence = self.take_trade_sequence(trades[0].submitter);
+                    PlannedMatches { trades, sequence, slots: Vec::new() }
+                });
+                let step = Step::Matches(planned.collect());
+                send_to_stage(&self.sender, step)?;
+            }
         }
-        Ok(())
+        send_to_stage(&self.sender, Step::EndWindow(window))
+    }
+
+    fn build_command(&mut self, signer: Principal, command: &Command) -> SignedCommand {
+        build_unsigned(signer, self.take_sequence(signer), encode_payload(self.rules, command))
+    }
+
+    fn take_trade_sequence(&mut self, member: MemberId) -> u64 {
+        if !self.rules.has(Capability::OrderedStreams) {
+            return self.take_sequence(Principal::Member(member));
+        }
+        let next = &mut self.next_trade_sequences[member.to_index()];
+        std::mem::replace(next, *next + 1)
     }
 
     fn take_sequence(&mut self, signer: Principal) -> u64 {

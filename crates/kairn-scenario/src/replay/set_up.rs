@@ -7,6 +7,7 @@ use kairn_protocol::{
 };
 use rayon::prelude::*;
 
+use super::ReplayOptions;
 use crate::Scenario;
 
 /// The date of every trade, on which the virtual clock starts.
@@ -19,12 +20,12 @@ pub(super) fn derive_key(role: &str, name: &str) -> SecretKey {
 
 pub(super) fn build_genesis(
     scenario: &Scenario,
-    is_readmission_enabled: bool,
+    options: ReplayOptions,
     key: &SecretKey,
 ) -> Genesis {
     Genesis {
         currency: scenario.settings.currency.clone(),
-        rules_version: kairn_protocol::RULES_VERSION,
+        rules_version: options.rules.version(),
         time_ms: TRADE_DATE.to_time_ms(),
         operator_key: derive_key("operator", "").public_key(),
         central_bank_key: derive_key("central bank", "").public_key(),
@@ -34,7 +35,7 @@ pub(super) fn build_genesis(
             max_batch_trades: MAX_BATCH_TRADES - MAX_GROUP_TRADES as u32,
             max_pending_trades: u64::MAX,
             retention_days: crate::scenario::MAX_SCENARIO_DAYS + 1,
-            ..scenario.build_parameters(is_readmission_enabled)
+            ..scenario.build_parameters(options.is_readmission_enabled)
         },
     }
 }

@@ -44,6 +44,12 @@ pub(super) fn assign_slots(
                 instruction.slot = assign_slot(&(TRADE_DATE, key));
             }
         }
+        if let Step::Matches(groups) = &mut step {
+            for group in groups {
+                let keys = group.trades.iter().map(|trade| trade.trade_id.compute_key());
+                group.slots = keys.map(|key| (key, assign_slot(&(TRADE_DATE, key)))).collect();
+            }
+        }
         let step = step.map_entry(|job| {
             let entry = job.wait_for_result();
             IndexedEntry { slots: entry.lookups().iter().map(&mut assign_slot).collect(), entry }

@@ -2,10 +2,18 @@
 
 use std::sync::{Mutex, mpsc::SyncSender};
 
+use bytes::Bytes;
 use hashbrown::HashMap;
-use kairn_protocol::{BatchId, Command, MemberId, TradeGroup, encode, limits::MAX_GROUP_TRADES};
+use kairn_protocol::{
+    AgreementMode, BatchId, Capability, MemberId, Rules, limits::MAX_GROUP_TRADES,
+};
 
-use super::{ReplayError, send_to_stage, set_up::TRADE_DATE};
+use super::{
+    ReplayError,
+    commands::{build_group, encode_payload},
+    matches::FirstSubmissions,
+    send_to_stage,
+};
 use crate::{
     InputError, Scenario, ScenarioEvent, ScenarioRow, ScheduledInstruction, ScheduledTrade,
     TradeRecordRow, jobs::Job,
@@ -15,6 +23,8 @@ use crate::{
 const MAX_WINDOW_ROWS: usize = 16_384;
 const MAX_ENTRY_EVENTS: usize = 4096;
 const ROWS_PER_LOCK: usize = 1024;
+/// The round of the matches by number, which follow all other rows of their phase.
+const MATCH_ROUND: u16 = u16::MAX;
 
 /// Consecutive rows of `trades.csv` that are in one batch.
 pub(super) struct Window {
@@ -23,12 +33,14 @@ pub(super) struct Window {
     pub(super) log_order: Vec<u32>,
 }
 
-/// Two log entries. An instruction needs the number of an earlier row's trade, so it is in a later phase.
+/// Up to three log entries. An instruction needs the number of an earlier row's trade, so it is in a later phase.
 #[derive(Default)]
 pub(super) struct Phase {
     pub(super) instructions: Vec<ScheduledInstruction>,
     /// The submitter and encoded command of each group that follows `instructions`, in log order.
-    pub(super) groups: Vec<(MemberId, Vec<u8>)>,
+    pub(super) groups: Vec<(MemberId, Bytes)>,
+    /// The rows of each group that follows `groups`, and matches trades by their numbers.
+    pub(super) match_groups: Vec<Vec<ScheduledTrade>>,
 }
 
 pub(super) enum BatchPart {
@@ -42,8 +54,11 @@ pub(super) type WindowMessage = Result<(BatchId, BatchPart), InputError>;
 /// The rows of the collecting batch that are not yet sent.
 struct Collector<'a> {
     sender: &'a SyncSender<WindowMessage>,
+    rules: Rules,
     batch_id: BatchId,
     rows: Vec<TradeRecordRow>,
+    /// For each of `rows`: whether to send it as a match by number.
+    match_flags: Vec<bool>,
     /// Each with the number of `rows` that precede it.
     instructions: Vec<(usize, ScheduledInstruction)>,
     events: Vec<ScenarioEvent>,
@@ -57,8 +72,9 @@ impl Collector<'_> {
         let next_rows = Vec::with_capacity(self.rows.len());
         let rows = std::mem::replace(&mut self.rows, next_rows);
         let instructions = std::mem::take(&mut self.instructions);
+        let (rules, match_flags) = (self.rules, std::mem::take(&mut self.match_flags));
         let pack = move || {
-            let (log_order, phases) = pack_phases(&rows, instructions);
+            let (log_order, phases) = pack_phases(rules, &rows, &match_flags, instructions);
             (Window { rows, log_order }, phases)
         };
         send_to_stage(self.sender, Ok((self.batch_id, BatchPart::Trades(Job::spawn(pack)))))
@@ -77,11 +93,22 @@ impl Collector<'_> {
 pub(super) fn read_windows(
     mut rows: impl Iterator<Item = Result<ScenarioRow, InputError>>,
     scenario: &Scenario,
+    rules: Rules,
     sender: &SyncSender<WindowMessage>,
     quiet_lock: &Mutex<()>,
 ) -> Result<(), ReplayError> {
-    let (batch_id, (window_rows, instructions, events)) = (BatchId::FIRST, Default::default());
-    let mut collector = Collector { sender, batch_id, rows: window_rows, instructions, events };
+    let mut collector = Collector {
+        sender,
+        rules,
+        batch_id: BatchId::FIRST,
+        rows: Vec::new(),
+        match_flags: Vec::new(),
+        instructions: Vec::new(),
+        events: Vec::new(),
+    };
+    let matches_by_number = rules.has(Capability::OrderedStreams)
+        && scenario.settings.agreements == AgreementMode::Matched;
+    let mut first_submissions = FirstSubmissions::default();
     let read_chunk = || {
         let _guard = quiet_lock.lock();
         let mut chunk = Vec::with_capacity(ROWS_PER_LOCK);
@@ -103,11 +130,14 @@ pub(super) fn read_windows(
             ScenarioRow::Event(event) => collector.events.push(event),
             ScenarioRow::Instruction(it) => collector.instructions.push((collector.rows.len(), it)),
             ScenarioRow::Trade(row) => {
-                if let TradeRecordRow::Valid(trade) = &row
-                    && let Some(hold) = trade.to_hold()
-                {
-                    collector.instructions.push((collector.rows.len(), hold));
+                let mut is_match = false;
+                if let TradeRecordRow::Valid(trade) = &row {
+                    collector
+                        .instructions
+                        .extend(trade.to_hold().map(|it| (collector.rows.len(), it)));
+                    is_match = matches_by_number && first_submissions.record_row(trade);
                 }
+                collector.match_flags.push(is_match);
                 collector.rows.push(row);
             }
         }
@@ -124,9 +154,11 @@ pub(super) fn read_windows(
 
 /// Groups the rows by submitter, and keeps the order of the file among all that has one trade id:
 /// each repeat of an id goes into a later round of groups, and an instruction that follows a row
-/// into a later phase.
+/// into a later phase. So does a row that follows a match by number.
 fn pack_phases(
+    rules: Rules,
     rows: &[TradeRecordRow],
+    match_flags: &[bool],
     instructions: Vec<(usize, ScheduledInstruction)>,
 ) -> (Vec<u32>, Vec<Phase>) {
     let mut phases = vec![Phase::default()];
@@ -144,7 +176,12 @@ fn pack_phases(
         }
         if let Some(TradeRecordRow::Valid(trade)) = rows.get(row_index) {
             let (phase, round) = positions.entry(trade.trade_id.as_bytes()).or_default();
-            *round += 1;
+            if *round == MATCH_ROUND {
+                (*phase, *round) = (*phase + 1, 0);
+                phases.resize_with(phases.len().max(usize::from(*phase) + 1), Phase::default);
+            }
+            *round =
+                if match_flags.get(row_index) == Some(&true) { MATCH_ROUND } else { *round + 1 };
             let fields = [*phase, *round, trade.submitter.0, row_index as u16];
             keys.push(fields.into_iter().fold(0, |key, field| key << 16 | u64::from(field)));
         }
@@ -158,9 +195,13 @@ fn pack_phases(
     };
     let buckets = keys.chunk_by(|left, right| left >> 16 == right >> 16);
     for group in buckets.flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)) {
-        let trades = group.iter().map(get_trade).map(|it| (it.trade_id.as_bytes(), it.terms));
-        let command = encode(&Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades)));
-        phases[(group[0] >> 48) as usize].groups.push((get_trade(&group[0]).submitter, command));
+        let (phase, trades) = (&mut phases[(group[0] >> 48) as usize], group.iter().map(get_trade));
+        if (group[0] >> 32) as u16 == MATCH_ROUND {
+            phase.match_groups.push(trades.copied().collect());
+        } else {
+            let payload = encode_payload(rules, &build_group(rules, trades));
+            phase.groups.push((get_trade(&group[0]).submitter, payload));
+        }
     }
     (keys.iter().map(|key| u32::from(*key as u16)).collect(), phases)
 }

@@ -28,20 +28,35 @@ impl CarriedPositions {
                 self.add_trade(member, &find_trade(number)?, sign);
             }
         }
-        let nets = self.0[member.to_index()].iter().map(|(&asset, &net)| Position { asset, net });
-        if CarriedTotals::from_positions(carried.totals.trade_count, nets.clone()) != carried.totals
-        {
+        let nets = self.iter_positions(member);
+        if CarriedTotals::from_positions(carried.totals.trade_count, nets) != carried.totals {
             return Err(CollectError::CarriedMismatch(call.batch_id));
         }
-        let pairs = nets.merge_join_by(call.positions, |left, right| left.asset.cmp(&right.asset));
-        let sums = pairs
-            .map(|pair| pair.reduce(|left, right| Position { net: left.net + right.net, ..left }));
-        Ok(sums.filter(|position| position.net != 0).collect())
+        Ok(self.add_to_positions(member, call.positions))
     }
 
-    pub(super) fn remove_settled_trade(&mut self, trade: &Trade) {
-        self.add_trade(trade.buyer, trade, -1);
-        self.add_trade(trade.seller, trade, -1);
+    fn iter_positions(&self, member: MemberId) -> impl Iterator<Item = Position> {
+        self.0[member.to_index()].iter().map(|(&asset, &net)| Position { asset, net })
+    }
+
+    /// `positions` and the result are non-zero, and in ascending order of asset.
+    pub(super) fn add_to_positions(
+        &self,
+        member: MemberId,
+        positions: Vec<Position>,
+    ) -> Vec<Position> {
+        let pairs = self
+            .iter_positions(member)
+            .merge_join_by(positions, |left, right| left.asset.cmp(&right.asset));
+        let sums = pairs
+            .map(|pair| pair.reduce(|left, right| Position { net: left.net + right.net, ..left }));
+        sums.filter(|position| position.net != 0).collect()
+    }
+
+    /// Adds the trade for both parties if `sign` is 1, or removes it if `sign` is -1.
+    pub(super) fn add_sides(&mut self, trade: &Trade, sign: i128) {
+        self.add_trade(trade.buyer, trade, sign);
+        self.add_trade(trade.seller, trade, sign);
     }
 
     fn add_trade(&mut self, member: MemberId, trade: &Trade, sign: i128) {

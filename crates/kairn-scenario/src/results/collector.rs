@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
-    BatchCounts, BatchId, BatchReport, BatchTimings, CertifiedStatement, Command, DecodeError,
-    Event, FundingCall, LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand,
-    StatementError, StreamId, Trade, TradeId, TradeNumber,
+    BatchCounts, BatchId, BatchReport, BatchTimings, Capability, CertifiedStatement, Command,
+    DecodeError, Event, FundingCall, Instruction, InstructionOutcome, LogIndex, MemberId, Outcome,
+    Principal, Receipt, RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId,
+    TradeNumber,
 };
 use rayon::prelude::*;
 
@@ -18,6 +19,7 @@ use super::{
     names::Names,
     outcomes::OutcomeWriter,
     prepare_output_directory,
+    waiting::WaitingTrades,
 };
 use crate::Scenario;
 
@@ -39,6 +41,8 @@ pub enum CollectError {
 #[derive(Default)]
 struct PartialBatch {
     calls: Vec<(MemberId, FundingCall)>,
+    freeze_index: LogIndex,
+    close_index: LogIndex,
     statements: Vec<(MemberId, CertifiedStatement)>,
     report: Option<(LogIndex, BatchReport)>,
 }
@@ -56,6 +60,7 @@ pub struct ResultCollector {
     timings: BTreeMap<BatchId, BatchTimings>,
     balances: Balances,
     carried: CarriedPositions,
+    waiting: WaitingTrades,
     outcomes: OutcomeWriter,
     account_events: AccountEventWriter,
     positions_table: TableWriter,
@@ -78,6 +83,7 @@ impl ResultCollector {
             timings: BTreeMap::new(),
             balances: Balances::new(scenario.members.len()),
             carried: CarriedPositions::new(scenario.members.len()),
+            waiting: WaitingTrades::new(scenario.members.len()),
             outcomes: OutcomeWriter::create(output_directory)?,
             account_events: AccountEventWriter::create(output_directory, opening_balance_count)?,
             positions_table: create_table("positions.csv", "batch_id,member,asset,net")?,
@@ -125,6 +131,13 @@ impl ResultCollector {
             (Event::FundingCalled(call), Some(member)) => {
                 let batch = self.partial_batches.entry(call.batch_id).or_default();
                 batch.calls.push((member, FundingCall::clone(call)));
+                batch.freeze_index = log_index;
+            }
+            (Event::FundingClosed { batch_id }, None) => {
+                self.partial_batches.entry(*batch_id).or_default().close_index = log_index;
+            }
+            (Event::CounterpartyInstruction { trade, instruction: Instruction::Hold }, _) => {
+                self.waiting.record_withdrawal(log_index, *trade);
             }
             (Event::Settled(certified), Some(member)) => {
                 let batch_id = certified.certificate.result.batch_id;
@@ -174,6 +187,13 @@ impl ResultCollector {
             (Principal::Member(submitter), Command::SubmitTrades(group), Receipt::Trades(acks)) => {
                 self.outcomes.record_group(submitter, group, acks)?;
             }
+            (_, _, Receipt::InstructionOutcomes(outcomes)) => {
+                for outcome in outcomes {
+                    if let InstructionOutcome::Cancelled(number) = outcome {
+                        self.waiting.record_withdrawal(log_index, *number);
+                    }
+                }
+            }
             (Principal::Member(member), Command::Withdraw(withdrawal), _) => {
                 self.balances.adjust_balance(member, withdrawal.asset, -(withdrawal.amount as i64));
             }
@@ -188,12 +208,24 @@ impl ResultCollector {
         while let Some(mut entry) = self.partial_batches.first_entry()
             && *entry.key() <= self.last_batch
             && entry.get().statements.len() == self.names.count_members()
-            && let Some((log_index, report)) = entry.get_mut().report.take()
+            && let Some((log_index, mut report)) = entry.get_mut().report.take()
         {
             let (batch_id, mut batch) = entry.remove_entry();
             batch.calls.sort_unstable_by_key(|(member, _)| *member);
-            let is_carrying = batch.calls.iter().any(|(_, call)| call.carried.is_some());
+            let has_waiting_trades =
+                Rules::new(report.certificate.result.rules_version).has(Capability::EligibleTrades);
+            self.waiting.apply_withdrawals(batch.freeze_index);
+            if has_waiting_trades {
+                let waiting = self.waiting.iter_trades();
+                (report.counts.edge_count, report.counts.leg_count) =
+                    self.outcomes.count_edges_and_legs(batch_id, &batch.calls, waiting)?;
+            }
+            let is_carrying =
+                !has_waiting_trades && batch.calls.iter().any(|(_, call)| call.carried.is_some());
             let positions = batch.calls.into_iter().map(|(member, call)| {
+                if has_waiting_trades {
+                    return Ok((member, self.waiting.add_to_call(member, call)));
+                }
                 let find_trade = |number| self.outcomes.find_rolled_trade(number);
                 Ok((member, self.carried.apply_call(member, call, find_trade)?))
             });
@@ -226,6 +258,14 @@ impl ResultCollector {
             );
             positions.and(transfers)?;
             outcomes?;
+            if has_waiting_trades {
+                self.waiting.apply_statements(
+                    (batch_id, batch.close_index),
+                    statements,
+                    report.counts.rolled_count,
+                    |number| self.outcomes.find_rolled_trade(number),
+                )?;
+            }
             write_exclusions(&mut self.exclusions_table, names, batch_id, &report.exclusions)?;
             self.account_events.record_settle(log_index, batch_id);
             self.account_events.write_through(log_index, self.last_batch, names)?;

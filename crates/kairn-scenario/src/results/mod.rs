@@ -9,6 +9,7 @@ mod carried;
 mod collector;
 mod names;
 mod outcomes;
+mod waiting;
 mod writer;
 
 use std::{io, path::Path};

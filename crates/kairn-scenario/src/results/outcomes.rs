@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    BatchId, MemberId, Statement, Trade, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+    BatchId, FundingCall, MemberId, Statement, Trade, TradeAck, TradeAcks, TradeGroup, TradeId,
+    TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +96,30 @@ impl OutcomeWriter {
             .ok_or(CollectError::UnknownTrade(number))
     }
 
+    /// From rules 6: returns the numbers of edges and of legs of a batch, given the calls of all
+    /// members. The ledger counts no legs, and no edges of the `waiting` trades.
+    pub(super) fn count_edges_and_legs(
+        &self,
+        batch_id: BatchId,
+        calls: &[(MemberId, FundingCall)],
+        waiting: impl Iterator<Item = Trade>,
+    ) -> Result<(u64, u64), CollectError> {
+        let lists = calls.iter().filter_map(|(_, call)| call.carried.as_ref());
+        let mut omitted =
+            sort_numbers(lists.flat_map(|it| it.withdrawn.iter())).into_iter().peekable();
+        let new = self.new_trades.get(&batch_id).into_iter().flatten().flatten().map(|it| it.0);
+        let new = new.filter(|trade| omitted.next_if_eq(&trade.number).is_none());
+        let earlier = calls.iter().flat_map(|(_, call)| call.retried.iter());
+        let mut legs = HashSet::new();
+        for trade in new.chain(waiting).map(Ok).chain(earlier.map(|it| self.find_rolled_trade(it)))
+        {
+            let Trade { buyer, seller, instrument, .. } = trade?;
+            legs.insert(((buyer.min(seller), buyer.max(seller)), instrument));
+        }
+        let edges: HashSet<_> = legs.iter().map(|(edge, _)| edge).collect();
+        Ok((edges.len() as u64, legs.len() as u64))
+    }
+
     /// Writes the trades that settled or were cancelled in `batch_id`, given the statements of all members.
     /// It removes them from `carried`, which is present if the batch carries trades.
     pub(super) fn write_batch(
@@ -119,7 +144,7 @@ impl OutcomeWriter {
                 }
                 self.write_settled(trade_id, batch_id)?;
                 if let Some(carried) = &mut carried {
-                    carried.remove_settled_trade(&trade);
+                    carried.add_sides(&trade, -1);
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, time::Instant};
 
+use kairn_protocol::Rules;
 use kairn_scenario::{ReplayOptions, ReplayProgress, TradeTotals, replay_scenario};
 use serde::Serialize;
 
@@ -19,6 +20,9 @@ pub struct ReplayArgs {
     /// The directory for the result files, which replace those of an earlier run
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// The version of the settlement rules: 5, or 6, which no network can activate yet
+    #[arg(long, value_name = "N", default_value_t = Rules::NEWEST.version())]
+    rules: u32,
     /// Exclude whole members, and readmit none of their trades
     #[arg(long)]
     no_readmission: bool,
@@ -41,6 +45,7 @@ struct ReplayReport<'a> {
 /// Returns the totals, and the progress at the end.
 fn replay(args: &ReplayArgs, output: Output) -> anyhow::Result<(TradeTotals, ReplayProgress)> {
     let options = ReplayOptions {
+        rules: Rules::new(args.rules),
         is_readmission_enabled: !args.no_readmission,
         writes_only_batches: args.batches_only,
     };
