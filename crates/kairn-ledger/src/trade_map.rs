@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::TradeNumber;
+use kairn_protocol::{TradeNumber, prefetch_line};
 
 /// A page covers 2^this consecutive numbers.
 const PAGE_BITS: u32 = 12;
+const WORD_COUNT: usize = (1 << PAGE_BITS) / 64;
 
 /// Inserting in ascending order appends. A change copies one page at most, if a clone shares that.
 #[derive(Clone, Debug)]
@@ -17,9 +18,11 @@ pub(crate) struct TradeMap<T> {
 
 #[derive(Clone, Debug)]
 struct Page<T> {
-    /// The ascending offsets of the numbers within the page.
-    offsets: Vec<u16>,
-    /// One for each of `offsets`. At most half have been removed.
+    /// By offset of a number within the page: whether it has an item in `values`.
+    words: [u64; WORD_COUNT],
+    /// By word: the number of set bits in the words before it.
+    ranks: [u16; WORD_COUNT],
+    /// In ascending order of number. At most half have been removed.
     values: Vec<Option<T>>,
     live_count: usize,
 }
@@ -35,29 +38,60 @@ fn split_number(number: TradeNumber) -> (u64, u16) {
     (number.0 >> PAGE_BITS, (number.0 % (1 << PAGE_BITS)) as u16)
 }
 
+/// Returns the offsets of the set bits, in ascending order.
+fn iter_offsets(words: &[u64; WORD_COUNT]) -> impl Iterator<Item = u16> {
+    (0..).step_by(64).zip(words).flat_map(|(first_offset, word)| {
+        let mut word = *word;
+        std::iter::from_fn(move || {
+            let offset = (word != 0).then(|| first_offset + word.trailing_zeros() as u16);
+            word &= word.wrapping_sub(1);
+            offset
+        })
+    })
+}
+
 impl<T> Page<T> {
-    /// Returns the index of `offset`, or where it would be inserted.
+    fn new() -> Self {
+        Self { words: [0; WORD_COUNT], ranks: [0; WORD_COUNT], values: Vec::new(), live_count: 0 }
+    }
+
+    /// Returns the index of `offset` in `values`, or where it would be inserted.
     #[inline]
     fn find_index(&self, offset: u16) -> Result<usize, usize> {
-        match self.offsets.last() {
-            Some(&last) if offset <= last => {
-                // Recent numbers are usually consecutive.
-                let guess = self.offsets.len().wrapping_sub(1 + usize::from(last - offset));
-                if self.offsets.get(guess) == Some(&offset) {
-                    Ok(guess)
-                } else {
-                    self.offsets.binary_search(&offset)
-                }
+        let (word_index, bit) = (usize::from(offset / 64), 1 << (offset % 64));
+        let word = self.words[word_index];
+        let index = usize::from(self.ranks[word_index]) + (word & (bit - 1)).count_ones() as usize;
+        if word & bit != 0 { Ok(index) } else { Err(index) }
+    }
+
+    /// Returns whether `offset` had no value.
+    #[inline]
+    fn insert_value(&mut self, offset: u16, value: T) -> bool {
+        match self.find_index(offset) {
+            Ok(index) => self.values[index].replace(value).is_none(),
+            Err(index) => {
+                let word_index = usize::from(offset / 64);
+                self.words[word_index] |= 1 << (offset % 64);
+                // A rank is below 2^PAGE_BITS, and an overflow check would prevent vectorisation.
+                self.ranks[word_index + 1..].iter_mut().for_each(|it| *it = it.wrapping_add(1));
+                self.values.insert(index, Some(value));
+                true
             }
-            _ => Err(self.offsets.len()),
         }
     }
 
     fn compact_values(&mut self) {
-        let mut values = self.values.iter();
-        self.offsets.retain(|_| values.next().is_some_and(Option::is_some));
+        let mut words = [0u64; WORD_COUNT];
+        for (offset, value) in iter_offsets(&self.words).zip(&self.values) {
+            words[usize::from(offset / 64)] |= u64::from(value.is_some()) << (offset % 64);
+        }
+        let mut rank = 0;
+        self.ranks = words.map(|word| {
+            let next_rank = rank + word.count_ones() as u16;
+            std::mem::replace(&mut rank, next_rank)
+        });
+        self.words = words;
         self.values.retain(Option::is_some);
-        self.offsets.shrink_to_fit();
         self.values.shrink_to_fit();
     }
 }
@@ -74,29 +108,47 @@ impl<T: Clone> TradeMap<T> {
         page.values[page.find_index(offset).ok()?].as_ref()
     }
 
+    /// Starts to load the value of `number`, for a caller that has several to read.
+    #[inline]
+    pub fn prefetch_value(&self, number: TradeNumber)
+    where
+        T: Copy,
+    {
+        let (page, offset) = split_number(number);
+        if let Some(page) = self.pages.get(&page)
+            && let Ok(index) = page.find_index(offset)
+        {
+            let size = size_of::<Option<T>>();
+            [0, size - 1].into_iter().for_each(|it| prefetch_line(&page.values, index * size + it));
+        }
+    }
+
     #[inline]
     pub fn insert(&mut self, number: TradeNumber, value: T) {
         let (page, offset) = split_number(number);
-        let create_page =
-            || Arc::new(Page { offsets: Vec::new(), values: Vec::new(), live_count: 0 });
-        let page = Arc::make_mut(self.pages.entry(page).or_insert_with(create_page));
-        let is_new = match page.find_index(offset) {
-            Ok(index) => page.values[index].replace(value).is_none(),
-            Err(index) => {
-                page.offsets.insert(index, offset);
-                page.values.insert(index, Some(value));
-                true
-            }
-        };
+        let page = Arc::make_mut(self.pages.entry(page).or_insert_with(|| Arc::new(Page::new())));
+        let is_new = page.insert_value(offset, value);
         page.live_count += usize::from(is_new);
         self.length += usize::from(is_new);
     }
 
     #[inline]
     pub fn remove(&mut self, number: TradeNumber) -> Option<T> {
+        self.remove_if(number, |_| true)
+    }
+
+    #[inline]
+    pub fn remove_if(
+        &mut self,
+        number: TradeNumber,
+        is_removed: impl FnOnce(&T) -> bool,
+    ) -> Option<T> {
         let (page_key, offset) = split_number(number);
         let page = self.pages.get_mut(&page_key)?;
-        let index = page.find_index(offset).ok().filter(|index| page.values[*index].is_some())?;
+        let index = page
+            .find_index(offset)
+            .ok()
+            .filter(|index| page.values[*index].as_ref().is_some_and(is_removed))?;
         let page = Arc::make_mut(page);
         let value = page.values[index].take();
         page.live_count -= 1;
@@ -117,8 +169,8 @@ impl<T: Clone> TradeMap<T> {
     /// Like [`Self::iter`], for the numbers from `first` on.
     pub fn iter_from(&self, first: TradeNumber) -> impl Iterator<Item = (TradeNumber, &T)> {
         let entries = self.pages.range(split_number(first).0..).flat_map(|(page_key, page)| {
-            page.offsets.iter().zip(&page.values).filter_map(move |(offset, value)| {
-                Some((TradeNumber(page_key << PAGE_BITS | u64::from(*offset)), value.as_ref()?))
+            iter_offsets(&page.words).zip(&page.values).filter_map(move |(offset, value)| {
+                Some((TradeNumber(page_key << PAGE_BITS | u64::from(offset)), value.as_ref()?))
             })
         });
         entries.skip_while(move |(number, _)| *number < first)

@@ -45,7 +45,8 @@ impl PreparedRowGroup {
         mut add_lookup: impl FnMut(TradeDate, TradeKey) -> u32,
     ) -> Result<Self, String> {
         let RowGroup { trade_date, unread_group_count, .. } = *group;
-        let (mut rows, mut highest_version) = (Vec::new(), RequestVersion(0));
+        let capacity = (group.rows.len() / super::TYPICAL_ROW_BYTES + 1).min(MAX_GROUP_TRADES);
+        let (mut rows, mut highest_version) = (Vec::with_capacity(capacity), RequestVersion(0));
         for row in group.iter_rows() {
             let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
             if rows.len() == MAX_GROUP_TRADES {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{AgreementLimit, AgreementMode, MemberId, TradeRejection};
+use kairn_protocol::{AgreementLimit, AgreementMode, MemberId, TradeRejection, prefetch_line};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,6 +49,14 @@ impl Agreements {
     fn get_pair(&self, submitter: MemberId, counterparty: MemberId) -> PairState {
         let pairs = &self.0[submitter.to_index()].pairs;
         pairs.get(counterparty.to_index()).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn prefetch_pair(&self, submitter: MemberId, counterparty: MemberId) {
+        let (pairs, size) = (&self.0[submitter.to_index()].pairs, size_of::<PairState>());
+        [0, size - 1]
+            .into_iter()
+            .for_each(|it| prefetch_line(pairs, counterparty.to_index() * size + it));
     }
 
     #[inline]

@@ -40,6 +40,16 @@ impl TradeIntake {
     ) -> (Vec<RowResult>, Vec<BookChange>) {
         let stream = Arc::make_mut(&mut self.streams[rules.submitter.to_index()]);
         stream.forget_read_groups(group.unread_group_count);
+        // Each row reads one of two tables that exceed the cache.
+        for row in &group.rows {
+            match row {
+                RowContent::Terms(row) => {
+                    self.agreements.prefetch_pair(rules.submitter, row.terms.counterparty)
+                }
+                RowContent::Match { number, .. } => self.unmatched.prefetch_trade(*number),
+                RowContent::InvalidId => {}
+            }
+        }
         let mut submission = Submission {
             trade_date: group.trade_date,
             batch_id: rules.first_number.batch_id(),

@@ -80,6 +80,11 @@ impl UnmatchedTrades {
         self.trades.insert(number, trade);
     }
 
+    #[inline]
+    pub(super) fn prefetch_trade(&self, number: TradeNumber) {
+        self.trades.prefetch_value(number);
+    }
+
     /// Matches the trade if it waits for `party`, and `has_terms` accepts it. Otherwise it changes nothing.
     #[inline]
     pub(super) fn match_trade(
@@ -88,12 +93,10 @@ impl UnmatchedTrades {
         party: MemberId,
         has_terms: impl FnOnce(&UnmatchedTrade) -> bool,
     ) -> Option<BookChange> {
-        let entry = *self.trades.get(number)?;
+        let entry = self.trades.remove_if(number, |entry| {
+            entry.to_trade(number).get_parties()[1] == party && has_terms(entry)
+        })?;
         let submitted = entry.to_trade(number);
-        if submitted.get_parties()[1] != party || !has_terms(&entry) {
-            return None;
-        }
-        self.trades.remove(number);
         Some(match entry.is_handed_over {
             true => BookChange::Confirm { trade: submitted.trade, party },
             false => BookChange::AddMatched(submitted),

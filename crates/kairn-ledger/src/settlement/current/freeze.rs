@@ -12,7 +12,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{CurrentSettlement, book::BatchTrades};
+use super::{CurrentSettlement, book::BatchTrades, shard_merge::merge_parts};
 use crate::{
     admitted::AdmittedFreeze,
     member_table::{iter_member_ids, map_members},
@@ -133,9 +133,10 @@ fn build_calls(
         lists.into_iter().zip(cash_calls),
         |member, ([earlier, omitted], cash)| {
             let cash_position = Position { asset: AssetId::CASH, net: batch.get_cash_net(member) };
-            let mut positions = Vec::from_iter((cash_position.net != 0).then_some(cash_position));
-            shards.iter().for_each(|shard| positions.extend_from_slice(shard.get(member)));
-            positions.sort_unstable_by_key(|position| position.asset);
+            let cash_position = (cash_position.net != 0).then_some(cash_position);
+            let mut parts = vec![cash_position.as_slice()];
+            parts.extend(shards.iter().map(|shard| shard.get(member)));
+            let positions = merge_parts(&parts, |position| position.asset);
             let has_lists = !earlier.is_empty() || !omitted.is_empty();
             let call = FundingCall {
                 batch_id: trades.batch_id,

@@ -6,6 +6,7 @@ mod close;
 mod commands;
 mod freeze;
 mod funding;
+mod shard_merge;
 mod snapshot;
 mod statements;
 

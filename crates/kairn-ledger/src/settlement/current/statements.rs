@@ -8,9 +8,10 @@ use kairn_netting::{
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Statement,
     StatementExtension, TradeNumber, TradeNumberSet, compute_statement_digest, encode,
+    prefetch_line,
 };
 
-use super::{Member, book::BatchTrades, freeze::OpenBatch};
+use super::{Member, book::BatchTrades, freeze::OpenBatch, shard_merge::merge_parts};
 use crate::{
     book_change::SubmittedTrade,
     member_table::map_members,
@@ -74,20 +75,27 @@ impl StatementInputs<'_> {
 
     fn build_result(&self, member: MemberId, listed: ListedTrades) -> Option<MemberResult> {
         let (ListedTrades { mut outcomes, cancelled }, index) = (listed, member.to_index());
-        let mut transfers = self.close.cash_transfers.get(member).to_vec();
-        for shard in &self.close.shards {
-            transfers.extend_from_slice(shard.transfers.get(member));
-            outcomes.extend(shard.trade_changes.get(member).iter().map(|change| {
+        let mut parts = vec![self.close.cash_transfers.get(member)];
+        parts.extend(self.close.shards.iter().map(|shard| shard.transfers.get(member)));
+        let transfers = merge_parts(&parts, |transfer| transfer.asset);
+        let changes = self.close.shards.iter().map(|shard| shard.trade_changes.get(member));
+        let changes = Vec::from_iter(changes.inspect(|changes| prefetch_line(changes, 0)));
+        for changes in changes {
+            outcomes.extend(changes.iter().map(|change| {
                 (
                     change.number,
                     change.blocker.map(|it| convert_to_reason(it, change.buyer == member)),
                 )
             }));
         }
-        transfers.sort_by_key(|transfer| transfer.asset);
-        // An earlier trade that joined this batch and rolls is listed twice. Its reason sorts first.
-        outcomes.sort_unstable_by_key(|(number, reason)| (*number, reason.is_none()));
-        outcomes.dedup_by_key(|(number, _)| *number);
+        outcomes.sort_unstable_by_key(|(number, _)| *number);
+        // An earlier trade that joined this batch and rolls is listed twice, once with its reason.
+        outcomes.dedup_by(|(number, reason), (kept_number, kept_reason)| {
+            if number == kept_number {
+                *kept_reason = kept_reason.or(*reason);
+            }
+            number == kept_number
+        });
 
         let (mut summary, mut retried) = (self.members[index].summary, TradeNumberSet::default());
         let mut rolled = RollReason::ALL.map(|reason| (reason, TradeNumberSet::default()));

@@ -3,10 +3,11 @@
 use kairn_netting::{
     Parallelism,
     close::{
-        CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch, compute_cash_calls,
+        CashCall, Close, EligibleTrade, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
+        compute_cash_calls,
     },
 };
-use kairn_protocol::{BatchId, TradeNumber};
+use kairn_protocol::{BatchId, MemberId, TradeNumber, prefetch_line};
 
 use super::{BatchTrades, Book};
 use crate::{
@@ -72,24 +73,25 @@ impl Book {
         parallelism: Parallelism,
     ) -> FinalTotals {
         let (mut trades, batch) = self.frozen.pop_front().expect("a batch is funding");
-        let (batch_id, mut totals, mut waiting) = (trades.batch_id, Vec::new(), Vec::new());
-        let mut add_total = |submitted: &SubmittedTrade| {
-            let [submitter, counterparty] = submitted.get_parties();
-            let total: &mut PairTotal =
-                get_or_extend(get_or_extend(&mut totals, submitter), counterparty);
-            total.trade_count += 1;
-            total.value += u128::from(submitted.trade.amount);
-        };
-        for eligible in
-            (0..SHARD_COUNT).flat_map(|shard| close.iter_settled(shard, &batch, &self.backlog))
-        {
-            let (trade, is_submitted_by_buyer) = (eligible.trade, eligible.is_submitted_by_buyer);
-            add_total(&SubmittedTrade { trade, is_submitted_by_buyer });
-            if trade.number.batch_id() != batch_id && trades.find_locator(trade.number).is_none() {
-                waiting.push(trade);
-            }
+        let batch_id = trades.batch_id;
+        let shards = parallelism.map(0..SHARD_COUNT, |shard| {
+            let (mut finals, mut waiting) = (Vec::new(), Vec::new());
+            close.iter_settled(shard, &batch, &self.backlog).for_each(|eligible| {
+                let EligibleTrade { trade, age, is_submitted_by_buyer } = eligible;
+                finals.push(FinalTrade::new(&SubmittedTrade { trade, is_submitted_by_buyer }));
+                // A trade with this batch's age has joined it.
+                if age != batch_id && trades.find_locator(trade.number).is_none() {
+                    waiting.push(trade);
+                }
+            });
+            (finals, waiting)
+        });
+        let (mut totals, mut waiting) = (Vec::new(), Vec::new());
+        for (finals, shard_waiting) in shards {
+            add_final_trades(&mut totals, &finals);
+            waiting.extend(shard_waiting);
         }
-        cancelled.iter().for_each(add_total);
+        add_final_trades(&mut totals, &Vec::from_iter(cancelled.iter().map(FinalTrade::new)));
         waiting.sort_unstable_by_key(|trade| trade.number);
         waiting.iter().for_each(|trade| trades.add_trade(trade));
         self.backlog.apply(&batch, close, parallelism);
@@ -112,5 +114,36 @@ impl Book {
         let instructed = recent.chain(earlier.filter(|number| self.records.get(*number).is_some()));
         let settled: Vec<_> = instructed.filter(|number| !self.is_trade_pending(*number)).collect();
         settled.into_iter().for_each(|number| _ = self.records.remove(number));
+    }
+}
+
+/// What a trade that becomes final frees of its agreement's limit.
+struct FinalTrade {
+    /// The submitter and its counterparty.
+    parties: [MemberId; 2],
+    amount: u64,
+}
+
+impl FinalTrade {
+    #[inline]
+    fn new(submitted: &SubmittedTrade) -> Self {
+        Self { parties: submitted.get_parties(), amount: submitted.trade.amount }
+    }
+}
+
+/// `totals` is that of [`FinalTotals`]. It exceeds the cache, so this loop does nothing else.
+fn add_final_trades(totals: &mut Vec<Vec<PairTotal>>, trades: &[FinalTrade]) {
+    const PREFETCH_DISTANCE: usize = 16;
+    for (index, &FinalTrade { parties: [submitter, counterparty], amount }) in
+        trades.iter().enumerate()
+    {
+        if let Some(later) = trades.get(index + PREFETCH_DISTANCE)
+            && let Some(row) = totals.get(later.parties[0].to_index())
+        {
+            prefetch_line(row, later.parties[1].to_index() * size_of::<PairTotal>());
+        }
+        let total = get_or_extend(get_or_extend(totals, submitter), counterparty);
+        total.trade_count += 1;
+        total.value += u128::from(amount);
     }
 }
