@@ -232,5 +232,6 @@ No released build activates these rules: `Rules::NEWEST` is 5, so no replica rep
 | The close, with calls, statements and snapshots | built, in `kairn-netting` and `kairn-ledger` |
 | The replica: final totals at `Settle`, the leader's order, dates, the refusal of old nodes, pinned index records, history tables, snapshot pages in files | not built |
 | The audit, with the activation | built, in `kairn-audit` |
-| The member's books and outbox, the checker, scenarios | not built |
+| Scenarios, by `kairn replay --rules 6` | built; [rules-6-cost.md](rules-6-cost.md) has the times |
+| The member's books and outbox, the checker | not built |
 | Statement bodies at `CloseFunding`, the lease, the business day, asset servicing | not built. A row with optional terms is rejected. |
