@@ -365,7 +365,8 @@ impl Rejoin {
         let promoted_voters = find_promoted_voters(best, &self.config);
         if later.len() >= required.len() || may_accept_loss || is_log_empty {
             required.extend(later);
-        } else if promoted_voters.is_none() {
+        } else if promoted_voters.is_none() && later.is_empty() {
+            // With added replicas, the polled ones may be a minority of the current membership.
             let omitted = list_omitted_replicas(best, &reports);
             required.retain(|id| !omitted.contains(id));
         }

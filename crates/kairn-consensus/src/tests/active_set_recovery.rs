@@ -1,6 +1,9 @@
 //! Old disks and restores whose logs end with a reduced active set. The durations here are simulated.
 
+use std::time::Duration;
+
 use kairn_coordinator::active_set::ActiveSet;
+use tokio::time::timeout;
 
 use super::cluster::*;
 
@@ -22,6 +25,48 @@ async fn launch_reduced_cluster() -> Cluster {
     wait_for_voter_count(&cluster, &[1, 2, 3], 3).await;
     cluster.write(3).await;
     cluster
+}
+
+async fn check_rollback_after_growth(is_reduced: bool, has_new_config: bool) {
+    let mut cluster =
+        if is_reduced { launch_reduced_cluster().await } else { Cluster::launch(5).await };
+    let images = [1, 2, 3].map(|id| (id, cluster.copy_disk(id)));
+    cluster.network.heal();
+    wait_for_voter_count(&cluster, &[1, 2, 3, 4, 5], 5).await;
+    cluster.start_all([6, 7]).await;
+    let leader = cluster.wait_for_leader().await;
+    let change = cluster.get_consensus(leader).set_membership(to_replica_ids(1..=7));
+    timeout(Duration::from_secs(30), change).await.unwrap().unwrap();
+    cluster.write(3).await;
+    cluster.check_convergence().await;
+
+    for (id, image) in images {
+        cluster.replace_disk(id, image).await;
+        if has_new_config {
+            cluster.get_replica(id).config.seed_replicas = to_replica_ids(1..=7);
+        }
+        for peer in 4..=7 {
+            cluster.set_link_blocked(id, peer);
+            cluster.set_link_blocked(peer, id);
+        }
+    }
+    cluster.write(1).await;
+    cluster.start_all(1..=3).await;
+    sleep_ms(10_000).await;
+    let majority_count = (1..=3).filter(|id| cluster.get_status(*id).has_majority).count();
+    assert_eq!(majority_count, 0, "replicas 1 to 3 serve a second history");
+    cluster.network.heal();
+    cluster.check_convergence().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_of_seven_disks_from_a_whole_set_of_five_do_not_serve() {
+    check_rollback_after_growth(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_of_seven_disks_from_a_reduced_set_do_not_serve_with_the_new_config() {
+    check_rollback_after_growth(true, true).await;
 }
 
 #[tokio::test(start_paused = true)]
