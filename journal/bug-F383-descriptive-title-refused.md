@@ -1,6 +1,6 @@
 # F383: a title with a descriptive label refuses the file
 
-Status: open
+Status: fixed
 
 A model comparing the closed schema with 0.6.0 found it. Nothing is sent, and the error names the title and an option that works.
 
@@ -9,8 +9,8 @@ and a harmless future date, as in `Next coupon payment date: DATE` or a hold's `
 
 **Cause.** A label counts as a column, and an unknown column refuses the file ([input-files.md](input-files.md#title-rows)).
 
-**Proposed fix.** Treat the value of a few descriptive labels, such as `Report`, `Source` and `Exported by`, as a caption. A label that the list lacks would still be refused.
+**Fix.** The value of ten descriptive labels, such as `Report`, `Source` and `Exported by`, is checked as a caption, unless the mapping has `titles`. An incomplete list is safe here, because a label that it lacks refuses the file.
 
-**Why it is open.** It adds a list of words where the design removes them, and the changelog has the upgrade step.
+**Limit.** The other titles above stay refused, with a message that names them: each has a label or a word that could change what the rows mean.
 
-**Test.** `tests/known_issues/test_labelled_title.py`.
+**Test.** `kairn::a_title_that_may_change_the_rows_refuses_the_file`.

@@ -2,7 +2,7 @@
 //!
 //! A label with a value, such as `Status: void` or `Status,void`, is a column with the same value in every
 //! row. So an unknown label refuses the file, unless its value is a date or the network's currency.
-//! Any other text is a caption, and is skipped. No title may contradict the rows by a date, a currency
+//! Any other text, and the value of a label such as `Report`, is a caption, and is skipped. No title may contradict the rows by a date, a currency
 //! code, the name of another command, or a status such as `Void`.
 
 use kairn_protocol::{TradeDate, parse_trade_date};
@@ -43,6 +43,12 @@ const DUE_DATE_LABELS: [&str; 12] = [
     "startdate",
     "validfrom",
     "valuedate",
+];
+/// The normalised labels that only describe the file. Their value is checked as a caption.
+#[rustfmt::skip]
+const DESCRIPTIVE_LABELS: [&str; 10] = [
+    "author", "createdby", "exportedby", "file", "filename", "generatedby", "preparedby", "report",
+    "source", "title",
 ];
 /// As in `1.2.27`. A shorter number may be a count or a page.
 const MIN_DATE_LENGTH: usize = 6;
@@ -258,7 +264,10 @@ fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String
             return Err(item.describe_refusal(&cause));
         }
     }
-    if is_blocking_title(item.get_name(), schema) {
+    let is_descriptive = mapping.titles.is_none()
+        && item.label.as_ref().is_some_and(|it| DESCRIPTIVE_LABELS.contains(&&*normalize_name(it)));
+    let caption = is_descriptive.then(|| Item { label: None, value: item.value.clone() });
+    if is_blocking_title(caption.as_ref().unwrap_or(item).get_name(), schema) {
         let cause = format!("may say that {} must not apply the rows as they are", schema.command);
         return Err(item.describe_refusal(&cause));
     }
@@ -273,7 +282,7 @@ fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String
     let is_time = |word: &str| word.contains(':') || ["UTC", "AM", "PM"].contains(&word);
     let is_timestamp =
         item.value.split_whitespace().all(|it| is_time(it) || parse_date_range(it).is_some());
-    if is_timestamp || item.value.eq_ignore_ascii_case(currency) {
+    if is_descriptive || is_timestamp || item.value.eq_ignore_ascii_case(currency) {
         return Ok(dates);
     }
     Err(item.describe_refusal("has an unknown label, which counts as an unknown column"))

@@ -88,6 +88,8 @@ fn a_title_that_may_change_the_rows_refuses_the_file() {
         ("Cancellations", "may ask to cancel"),
         ("Trades on hold", "may ask to hold"),
         ("VOID", "submit must not apply the rows"),
+        ("Report: Void", "submit must not apply the rows"),
+        ("Report: Cancellations", "may ask to cancel"),
         ("Do not settle", "submit must not apply the rows"),
         ("Free of payment", "submit must not apply the rows"),
         (&format!("Reversed,{today}"), "submit must not apply the rows"),
@@ -110,6 +112,7 @@ fn a_title_that_may_change_the_rows_refuses_the_file() {
 
     write_titles(&format!(
         "Holdings and trades, in EUR\nDesk:,Rates,Currency:,EUR\nExported: {today} 12:30 UTC\n\
+         Report: Daily trades\nExported by,Operations\n\
          Trade date,{today}\nISIN: {ISIN}\nMaturing 2140-01-02\nhttps://bank.example/trades"
     ));
     assert_eq!(workspace.get_json(&format!("{submit} --ignore-column Maturing"))["accepted"], 1);
