@@ -58,8 +58,8 @@ pub enum MemberError {
     )]
     Superseded { active_epoch: NodeEpoch },
     #[error(
-        "data_directory was last used before rules 5, and is unchanged. Run release 0.6.0 on it until \
-         a batch of rules 5 has settled, and then start this release; see docs/upgrades.md"
+        "data_directory has files of release 0.4.0 or earlier, and is unchanged. Run release 0.6.0 on \
+         it until the node is ready, and then start this release; see docs/upgrades.md"
     )]
     OutdatedDataDirectory,
     #[error(

@@ -1,52 +1,34 @@
-//! Refuses a data directory that release 0.6.0 has not brought to rules 5.
-
-use std::io::ErrorKind;
+//! Refuses a data directory of format 1, which release 0.6.0 converts at its first start.
 
 use kairn_protocol::{Capability, Genesis, Rules};
+use kairn_storage::StorageError;
 
-use crate::{
-    MemberError,
-    archive::ignore_corruption,
-    disk::{Disk, ValueFile},
-};
+use crate::{MemberError, archive::get_checkpoint_file, disk::Disk};
 
-/// Only release 0.6.0 and later ones store a statement with this capability. That release converts
-/// the files of earlier ones at its first start.
-const CONVERTED_CAPABILITY: Capability = Capability::MandatorySignatures;
+/// No release that wrote format 1 can run under rules that have it.
+const FORMAT_2_CAPABILITY: Capability = Capability::RequestKeys;
+/// The conversion removes these after it has replaced the checkpoint.
+const FORMAT_1_FILES: [&str; 3] = ["funding-switch", "confirmed-index", "policy-holds"];
 
-/// It exists once the directory has passed the check. A node that rebuilds its books stores statements
-/// of earlier rules again.
-fn get_marker_file() -> ValueFile {
-    ValueFile::new("converted", b"KAIRNMCV")
-}
-
-/// Fails, without a change to the directory, if it was last used under earlier rules or formats.
+/// Fails, without a change to the directory, if it has a file that needs the conversion.
 /// Call it before anything writes to the directory.
 pub(crate) fn check_directory_age(disk: &Disk, genesis: &Genesis) -> Result<(), MemberError> {
-    if Rules::new(genesis.rules_version).has(CONVERTED_CAPABILITY)
-        || ignore_corruption(disk.read::<()>(&get_marker_file()))?.is_some()
-    {
+    if Rules::new(genesis.rules_version).has(FORMAT_2_CAPABILITY) {
         return Ok(());
     }
-    let is_used = disk.environment.file_system.read_file(&disk.resolve("owner"))?.is_some();
-    if is_used && !has_converted_statement(disk)? {
+    let names = disk.environment.file_system.list_directory(&disk.resolve(""))?;
+    let has_format_1_file = names.iter().any(|name| FORMAT_1_FILES.contains(&name.as_str()));
+    if has_format_1_file || has_format_1_checkpoint(disk) {
         return Err(MemberError::OutdatedDataDirectory);
     }
-    disk.write(&get_marker_file(), &())
+    Ok(())
 }
 
-fn has_converted_statement(disk: &Disk) -> Result<bool, MemberError> {
-    match disk.environment.file_system.list_directory(&disk.resolve("statements")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        result => result?,
+/// It decodes no contents, and leaves other errors to [`Disk::open_archive`]. Without a checkpoint, the
+/// node reads the idempotency keys of format 1 from the stream.
+fn has_format_1_checkpoint(disk: &Disk) -> bool {
+    let Err(MemberError::Storage(error)) = disk.read::<()>(&get_checkpoint_file()) else {
+        return false;
     };
-    for date in disk.list_dates()?.into_iter().rev() {
-        let Some(batch_id) = disk.list_batches(date)?.pop() else { continue };
-        let record = ignore_corruption(disk.read_statement(date, batch_id))?;
-        let rules = record.map(|it| Rules::new(it.certified.certificate.result.rules_version));
-        if rules.is_some_and(|rules| rules.has(CONVERTED_CAPABILITY)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    matches!(*error, StorageError::UnsupportedVersion { version: 1, .. })
 }

@@ -6,7 +6,9 @@
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{Answer, Capability, Genesis, Query, Rules, TradeDate};
 
-use crate::{MemberError, context::Context, continuity::retry_query};
+use crate::{
+    MemberError, archive::ignore_corruption, context::Context, continuity::retry_query, disk::Disk,
+};
 
 /// Release 0.4.0 cannot run under rules that have it.
 const STRICT_IDS_CAPABILITY: Capability = Capability::Matching;
@@ -21,7 +23,10 @@ pub(crate) async fn find_last_padded_date(
     }
     let (client, now_ms) = (&context.client, context.disk.environment.get_time_ms());
     let network = retry_query(|| client.get_network()).await?;
-    let activation_ms = find_activation_time_ms(client).await?;
+    let activation_ms = match find_activation_time_ms(client).await? {
+        None => context.disk.run(find_statement_time_ms).await?,
+        time_ms => time_ms,
+    };
     let activation_ms = activation_ms.unwrap_or(network.time_ms.max(now_ms));
     // A batch accepts the date after its own.
     let last_date = TradeDate(TradeDate::from_time_ms(activation_ms).0.saturating_add(1));
@@ -43,6 +48,22 @@ async fn find_activation_time_ms(client: &Client) -> Result<Option<u64>, ClientE
     let Some((batch_id, _)) = first else { return Ok(None) };
     let certificate = client.get_batch(batch_id).await.ok().flatten().and_then(|it| it.certificate);
     Ok(certificate.map(|certificate| certificate.result.close_time_ms))
+}
+
+/// Returns an upper bound of the activation time: a close on the first date that has a stored statement
+/// with [`STRICT_IDS_CAPABILITY`].
+fn find_statement_time_ms(disk: &Disk) -> Result<Option<u64>, MemberError> {
+    for date in disk.list_dates()? {
+        let Some(batch_id) = disk.list_batches(date)?.pop() else { continue };
+        let Some(record) = ignore_corruption(disk.read_statement(date, batch_id))? else {
+            continue;
+        };
+        let result = &record.certified.certificate.result;
+        if Rules::new(result.rules_version).has(STRICT_IDS_CAPABILITY) {
+            return Ok(Some(result.close_time_ms));
+        }
+    }
+    Ok(None)
 }
 
 /// `last_padded_date` is the result of [`find_last_padded_date`].

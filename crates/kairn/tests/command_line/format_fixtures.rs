@@ -30,19 +30,30 @@ fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 }
 
 #[test]
-fn a_data_directory_from_before_rules_5_is_refused_and_unchanged() {
-    for name in ["format-1", "format-2"] {
+fn a_data_directory_that_needs_release_0_6_0_is_refused_and_unchanged() {
+    for (name, members) in [("format-1", &[BUYER, SELLER][..]), ("format-2", &[])] {
         let workspace = Workspace::unpack_fixture(name);
         let files = read_tree(&workspace.get_path("network"));
-        for command in [
-            "replica --config network/replicas/1/replica.toml".to_owned(),
-            format!("member --config network/members/{BUYER}/member.toml"),
-            format!("member --config network/members/{SELLER}/member.toml"),
-        ] {
+        let replica = "replica --config network/replicas/1/replica.toml".to_owned();
+        let members =
+            members.iter().map(|bic| format!("member --config network/members/{bic}/member.toml"));
+        for command in members.chain([replica]) {
             workspace.expect_error(&command, 1, "is unchanged. Run release 0.6.0 on it");
         }
         assert!(read_tree(&workspace.get_path("network")) == files, "{name} has changed");
     }
+}
+
+/// Release 0.6.0 has stopped after it replaced the checkpoint, and before it converted the funding stop.
+#[test]
+fn a_partly_converted_member_directory_is_refused_and_unchanged() {
+    let [original, workspace] = ["format-1", "format-1-upgraded"].map(Workspace::unpack_fixture);
+    let switch_path = format!("network/members/{SELLER}/data/funding-switch");
+    fs::copy(original.get_path(&switch_path), workspace.get_path(&switch_path)).unwrap();
+    let files = read_tree(&workspace.get_path("network"));
+    let command = format!("member --config network/members/{SELLER}/member.toml");
+    workspace.expect_error(&command, 1, "is unchanged. Run release 0.6.0 on it");
+    assert!(read_tree(&workspace.get_path("network")) == files, "the directory has changed");
 }
 
 /// Checks each kind of stored file through what only it holds, and settles the pending trades.
@@ -84,9 +95,8 @@ fn check_members(workspace: &mut Workspace, format_version: u32) {
     workspace.wait_until("audit", |audit| audit["settled"] == 103);
 }
 
-/// `scripts/upgrade-format-fixture` has made the directories.
-fn check_upgraded_directories(format_version: u32) {
-    let mut workspace = Workspace::unpack_fixture(&format!("format-{format_version}-upgraded"));
+/// `scripts/upgrade-format-fixture` has made the directories of `workspace`.
+fn check_upgraded_directories(mut workspace: Workspace, format_version: u32) {
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
     let audit = workspace.get_json("audit");
@@ -136,12 +146,23 @@ fn check_restored_backup(format_version: u32) {
 
 #[test]
 fn directories_of_format_1_open_whole_after_release_0_6_0() {
-    check_upgraded_directories(1);
+    check_upgraded_directories(Workspace::unpack_fixture("format-1-upgraded"), 1);
 }
 
 #[test]
 fn directories_of_format_2_open_whole_after_release_0_6_0() {
-    check_upgraded_directories(2);
+    check_upgraded_directories(Workspace::unpack_fixture("format-2-upgraded"), 2);
+}
+
+#[test]
+fn member_directories_of_format_2_open_whole_without_a_statement_of_rules_5() {
+    let [original, workspace] = ["format-2", "format-2-upgraded"].map(Workspace::unpack_fixture);
+    for bic in [BUYER, SELLER] {
+        let directory = format!("network/members/{bic}/data");
+        fs::remove_dir_all(workspace.get_path(&directory)).unwrap();
+        fs::rename(original.get_path(&directory), workspace.get_path(&directory)).unwrap();
+    }
+    check_upgraded_directories(workspace, 2);
 }
 
 #[test]

@@ -4,13 +4,9 @@ import re
 from datetime import timedelta
 
 import pytest
-from known_issue import check_promise, mark_known_issue
-from local_network import CheckError
 from msgspec.structs import replace
 from rolled_trade import DAY_MS, start_with_later_clock
 from running_network import run_early_network
-
-import kairn
 
 NEW_MEMBER = "NEWBDEFF"
 
@@ -47,17 +43,12 @@ def check_new_member(network, is_paused):
         network.wait_for_batches(3)
         network.wait_for_books(NEW_MEMBER)
     network.stop_node(node)
-    # Release 0.6.0 writes the same directory, without this file.
-    (network.get_data_directory(node) / "converted").unlink()
+    # The check must need no file that release 0.6.0 does not write.
+    (network.get_data_directory(node) / "converted").unlink(missing_ok=True)
     network.start_nodes(node)
-    try:
-        network.wait_for_member(NEW_MEMBER)
-    except CheckError as error:
-        check_promise("was last used before rules 5" not in str(error), str(error))
-        raise
+    network.wait_for_member(NEW_MEMBER)
 
 
-@mark_known_issue("F384")
 def test_directory_without_a_statement_opens(early_network):
     check_new_member(early_network, is_paused=True)
 
@@ -68,6 +59,8 @@ def test_directory_with_a_statement_opens(early_network):
 
 def check_later_trade(network, monkeypatch, is_history_lost):
     activate_rules(network)
+    with network.connect_member(network.seller) as seller:
+        seller.set_agreements({network.buyer: "unlimited"}, mode="trusted")
     network.run_command("operator", "parameters", f"--max-clock-step-ms={7 * DAY_MS}")
     last_batch = network.get_settled_batch()
     network.kill_nodes()
@@ -85,14 +78,10 @@ def check_later_trade(network, monkeypatch, is_history_lost):
     network.wait_for_member(network.buyer)
     network.wait_for_batches(2)
     trade = network.create_trade("T1")
-    try:
-        network.submit_trade(replace(trade, trade_date=trade.trade_date + timedelta(3)))
-    except kairn.ApiError as error:
-        check_promise(error.code != "padded_ids_possible", repr(error))
-        raise
+    trade = replace(trade, trade_date=trade.trade_date + timedelta(3))
+    assert network.submit_trade(trade) == "accepted"
 
 
-@mark_known_issue("F385")
 def test_trade_is_taken_without_the_history_of_the_activation(early_network, monkeypatch):
     check_later_trade(early_network, monkeypatch, is_history_lost=True)
 
