@@ -49,7 +49,7 @@ Three runs each, alternately. The tick has the better of its two periods where b
 | every round trip 20 ms, 40,000/s, one run | 0.6.0 * | 118 | 177 | 9,600; 500; 170 | 20; 24; 39 |
 | | **no tick** | 77 | 137 | 21,100; 2,790; 490 | 34; 46; 81 |
 
-Rows with * had the earlier load driver, which adds about 1.8 ms and submits nothing by HTTP. Outside `market`, the rows without a tick come from an earlier session on the machine than the tick's.
+Rows with * had the earlier load driver, which adds about 1.8 ms and submits nothing by HTTP. Outside `market`, the rows without a tick come from an earlier series of runs than the tick's.
 The host took processor time during the tick's second runs, which are its upper figures. Its p99 at 400,000/s differs so much between the two drivers that the driver is the likely cause.
 
 **No tick is kept.** On `market` it is 3 ms ahead of the tick's best run, and one set of constants serves every case: on 1-core replicas its groups fell to 0.6.0's number by themselves. The tick needs a period for each
