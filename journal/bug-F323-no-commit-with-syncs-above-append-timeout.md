@@ -1,6 +1,6 @@
 # F323: nothing commits while a needed follower's sync takes over 3 s
 
-Status: fixed
+Status: fixed; the README lists the limit below
 
 A model testing the fix of F303 found it. It is not a regression: the program from before that fix behaves the same.
 

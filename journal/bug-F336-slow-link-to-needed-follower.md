@@ -1,6 +1,6 @@
 # F336: nothing settles while the link to a needed follower has a round trip of 0.6 s
 
-Status: fixed
+Status: fixed; the README lists the limit below
 
 A model testing the core found it. It is minor: it needs two faults, `deployment.md` asks for round trips of at most 30 ms, and a setting avoids it.
 

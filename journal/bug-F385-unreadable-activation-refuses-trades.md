@@ -1,6 +1,6 @@
 # F385: a node refuses current trades if it cannot read the first batch of rules 4
 
-Status: fixed
+Status: open, narrowed
 
 A model testing the upgrade from 0.6.0 found it. No trade is taken or lost, and `skips_padded_id_check` avoids it.
 

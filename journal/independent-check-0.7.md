@@ -10,7 +10,7 @@ released 0.6.0, as separate processes on one overloaded machine.
 | [F382](bug-F382-stall-names-members.md): `stalled` names the awaited members to every member | fixed |
 | [F383](bug-F383-descriptive-title-refused.md): `Report: Daily trades` refuses the file | fixed |
 | [F384](bug-F384-directory-without-statement.md): a member's directory without a statement is refused | fixed |
-| [F385](bug-F385-unreadable-activation-refuses-trades.md): lost history makes a node refuse current trades | fixed |
+| [F385](bug-F385-unreadable-activation-refuses-trades.md): lost history makes a node refuse current trades | narrowed |
 
 ## Input files
 
