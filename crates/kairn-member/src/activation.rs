@@ -24,12 +24,12 @@ const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a starting node waits for an activation, if it does. The API gives it to each request.
-pub(crate) type ActivationProblem = Mutex<Option<String>>;
+pub type ActivationProblem = Mutex<Option<String>>;
 
 /// Waits until [`REQUIRED_RULES`] are active, and returns whether it had to. It does not open the outbox, which keeps its trades.
 ///
 /// Meanwhile a node that would start as the active one reports its rules, which the activation needs.
-pub(crate) async fn wait_for_required_rules(
+pub async fn wait_for_required_rules(
     client: &Client,
     disk: &Arc<Disk>,
     (member, is_standby): (MemberId, bool),
@@ -65,10 +65,7 @@ pub(crate) async fn wait_for_required_rules(
 
 /// Reports the rules of a running node. The operator cannot activate newer rules than every member has
 /// reported, or reinstate a member that lacks them.
-pub(crate) async fn report_rules(
-    context: &Context,
-    genesis_rules: Rules,
-) -> Result<(), MemberError> {
+pub async fn report_rules(context: &Context, genesis_rules: Rules) -> Result<(), MemberError> {
     let Context { client, member, .. } = context;
     while !genesis_rules.includes(SUPPORTED_RULES) {
         context.wait_until_acting().await;

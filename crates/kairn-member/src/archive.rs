@@ -51,7 +51,7 @@ fn get_backlog_source_file(date: TradeDate, first_batch: BatchId) -> ValueFile {
 
 /// The newest certificate that the member holds.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct HeldCertificate {
+pub struct HeldCertificate {
     pub batch_id: BatchId,
     pub digest: Digest,
 }

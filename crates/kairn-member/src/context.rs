@@ -20,7 +20,7 @@ use crate::{
 
 /// How far the books have come.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub cursor: LogIndex,
     /// The end of the log when the node started, or when the books last went back.
     pub current_index: LogIndex,
@@ -59,7 +59,7 @@ impl Progress {
     }
 }
 
-pub(crate) struct Context {
+pub struct Context {
     pub member: MemberId,
     pub client: Client,
     pub disk: Arc<Disk>,

@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(12);
 
 /// Retries for as long as the cluster is unavailable.
-pub(crate) async fn retry_query<T, F: Future<Output = Result<T, ClientError>>>(
+pub async fn retry_query<T, F: Future<Output = Result<T, ClientError>>>(
     query: impl Fn() -> F,
 ) -> Result<T, ClientError> {
     loop {
@@ -35,18 +35,18 @@ pub(crate) async fn retry_query<T, F: Future<Output = Result<T, ClientError>>>(
     }
 }
 
-pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, ClientError> {
+pub async fn wait_for_identity(client: &Client) -> Result<Identity, ClientError> {
     retry_query(|| client.get_identity()).await
 }
 
 /// Returns the history epochs, oldest first. There is at least one.
-pub(crate) async fn wait_for_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
+pub async fn wait_for_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
     let epochs = retry_query(|| client.get_network()).await?.epochs;
     Ok(if epochs.is_empty() { vec![HistoryEpoch::default()] } else { epochs })
 }
 
 /// Checks that the log through `held`, as the member read it in `epoch`, is part of the history.
-pub(crate) fn check_epoch(
+pub fn check_epoch(
     epochs: &[HistoryEpoch],
     epoch: HistoryEpochId,
     held: LogIndex,
@@ -56,7 +56,7 @@ pub(crate) fn check_epoch(
 
 /// Records that the trades which the outbox takes from now on have the ids of the last of `epochs`. It
 /// fails if it has unanswered trades of another one, or results that the restore may have lost.
-pub(crate) async fn store_outbox_epoch(
+pub async fn store_outbox_epoch(
     context: &Context,
     epochs: &[HistoryEpoch],
     has_unanswered_trades: bool,
@@ -96,7 +96,7 @@ async fn check_results_survived(
 }
 
 /// Compares the linearizable `identity` with what the member held before it asked.
-pub(crate) fn check_identity(
+pub fn check_identity(
     identity: &Identity,
     progress: &Progress,
     applied_sequence: u64,
@@ -113,12 +113,12 @@ pub(crate) fn check_identity(
     }
 }
 
-pub(crate) async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certificate> {
+pub async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certificate> {
     let certificate = client.get_batch(batch_id).await.ok()??.certificate?;
     (certificate.result.batch_id == batch_id).then_some(certificate)
 }
 
-pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberError> {
+pub async fn check_continuity(context: &Context) -> Result<(), MemberError> {
     let progress = *context.progress.borrow();
     let applied_sequence = context.outbox.read(|outbox| outbox.applied_sequence());
     let identity = wait_for_identity(&context.client).await?;
@@ -149,7 +149,7 @@ pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberErro
 }
 
 /// Checks continuity after the books went back, and sets the index at which they are current again.
-pub(crate) async fn find_current_index(context: &Context) -> Result<(), MemberError> {
+pub async fn find_current_index(context: &Context) -> Result<(), MemberError> {
     check_continuity(context).await?;
     let log_index = context.identity.lock().log_index;
     context.progress.send_modify(|progress| progress.current_index = log_index);
@@ -158,7 +158,7 @@ pub(crate) async fn find_current_index(context: &Context) -> Result<(), MemberEr
 
 /// A cluster that was restored from a backup may send nothing at all for the member's cursor, so
 /// the stream alone cannot reveal it. While certificates extend the books, no replica is asked.
-pub(crate) async fn monitor_continuity(context: &Context) -> Result<(), MemberError> {
+pub async fn monitor_continuity(context: &Context) -> Result<(), MemberError> {
     loop {
         let held_batch = context.progress.borrow().held.batch_id;
         let extended = context.wait_for_progress(|progress| progress.settled_batch > held_batch);
@@ -170,7 +170,7 @@ pub(crate) async fn monitor_continuity(context: &Context) -> Result<(), MemberEr
 
 /// Returns a certificate up to `last_batch` in which the signers of `history` name other signers.
 /// The binary search trusts no answer: the caller verifies the certificate that it ends at.
-pub(crate) async fn find_signer_change(
+pub async fn find_signer_change(
     client: &Client,
     history: &SignerHistory,
     last_batch: BatchId,

@@ -17,7 +17,7 @@ use crate::{MemberError, archive::StatementCache};
 const BOOT_ID_BYTES: usize = 36;
 
 /// A file that holds one value, with its path relative to the data directory.
-pub(crate) struct ValueFile {
+pub struct ValueFile {
     pub path: PathBuf,
     pub format: Format,
 }
@@ -33,7 +33,7 @@ impl ValueFile {
     }
 }
 
-pub(crate) struct Disk {
+pub struct Disk {
     pub environment: Environment,
     pub statement_cache: StatementCache,
     directory: PathBuf,

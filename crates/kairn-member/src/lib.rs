@@ -1,4 +1,4 @@
-//! The member node: one member's key, outbox, books, funding policy and back-office API.
+//! The member node: one member's key, outbox, books and funding policy. `kairn-member-api` serves it over HTTP.
 //!
 //! ```text
 //! submit_trades ──> queue ──> outbox (sign, store, resend) ──> replicas
@@ -15,24 +15,22 @@
 #[cfg(test)]
 extern crate self as kairn_member;
 
-mod activation;
-pub mod api;
-mod api_server;
+pub mod activation;
 mod archive;
-mod books;
+pub mod books;
 mod commands;
 mod config;
 mod confirmed_commands;
 mod confirmed_page;
-mod context;
-mod continuity;
+pub mod context;
+pub mod continuity;
 mod disk;
 mod error;
 mod event_consumer;
 mod finality_reports;
-mod funding;
+pub mod funding;
 mod last_run;
-mod legacy;
+pub mod legacy;
 mod liveness;
 mod metrics;
 mod node;
@@ -41,18 +39,16 @@ mod node;
 #[path = "../tests/node/fixture.rs"]
 mod node_fixture;
 mod observer;
-mod outbox;
-mod process;
+pub mod outbox;
 mod rebuild;
 mod recent_submissions;
-mod released_conflicts;
+pub mod released_conflicts;
 mod remote_checkpoint;
-mod request_order;
-mod role;
-mod signers;
-mod statement;
+pub mod request_order;
+pub mod role;
+pub mod signers;
+pub mod statement;
 
-pub use api_server::ApiServer;
 pub use books::{
     BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
     CurrentShortfalls, Movement, NetworkConditions, PartyInstructions, PendingTrade, RolledTrades,
@@ -68,7 +64,6 @@ pub use observer::Observer;
 pub use outbox::{
     Delay, MAX_QUEUED_TRADES, NewTrade, OutboxStatus, Submission, SubmissionProgress,
 };
-pub use process::{run_member, run_process};
 pub use role::NodeRole;
 pub use statement::{
     VerificationError, VerificationReport, verify_daily_statement, verify_statement_file,

@@ -7,7 +7,7 @@ use prometheus_client::{
 };
 
 #[derive(Default)]
-pub(crate) struct Metrics {
+pub struct Metrics {
     pub accepted_trades: Counter,
     pub duplicate_trades: Counter,
     pub rejected_trades: Counter,

@@ -117,7 +117,7 @@ impl MemberNode {
 
     /// Like [`Self::start_with_options`]. `order`, `early_stop` and `problem` belong to the API, and outlive the node,
     /// which a key rotation replaces.
-    pub(crate) async fn start_in_process(
+    pub async fn start_in_process(
         (config, options): (NodeConfig, NodeOptions),
         key: SecretKey,
         environment: Environment,
@@ -247,7 +247,7 @@ impl MemberNode {
         &self.0.context.client
     }
 
-    pub(crate) fn context(&self) -> &Arc<Context> {
+    pub fn context(&self) -> &Arc<Context> {
         &self.0.context
     }
 
@@ -266,7 +266,7 @@ impl MemberNode {
         self.submit_request(trades, holds_conflicts, self.0.context.order.start_request(None)).await
     }
 
-    pub(crate) async fn submit_request(
+    pub async fn submit_request(
         &self,
         trades: &[NewTrade],
         holds_conflicts: Option<bool>,
@@ -316,7 +316,7 @@ impl MemberNode {
         self.request_promotion(start, holds_released_trades).await
     }
 
-    pub(crate) async fn request_promotion(
+    pub async fn request_promotion(
         &self,
         start: RequestStart,
         holds_released_trades: bool,
@@ -348,11 +348,11 @@ impl MemberNode {
         self.0.context.execute_back_office_command(command, key, None).await
     }
 
-    pub(crate) fn requires_own_record(&self) -> bool {
+    pub fn requires_own_record(&self) -> bool {
         self.0.requires_own_record
     }
 
-    pub(crate) fn holds_conflicts(&self) -> bool {
+    pub fn holds_conflicts(&self) -> bool {
         self.0.holds_conflicts
     }
 
@@ -368,7 +368,7 @@ impl MemberNode {
         self.request_funding_setting(is_enabled, None).await
     }
 
-    pub(crate) async fn request_funding_setting(
+    pub async fn request_funding_setting(
         &self,
         is_enabled: bool,
         start: Option<RequestStart>,

@@ -24,7 +24,7 @@ type MatchingRows = FxHashMap<TradeSubject, RowId>;
 
 /// Checks the flagged `trades` of a repeated submission, if this process has not recorded every release
 /// since its first attempt.
-pub(crate) async fn check_repeated_rows(
+pub async fn check_repeated_rows(
     context: &Context,
     trades: &[NewTrade],
     start: RequestStart,
@@ -55,7 +55,7 @@ pub(crate) async fn check_repeated_rows(
 
 /// Checks the rows that the promotion of a node which is not active would send. The outbox then records
 /// the further releases, for [`apply_late_releases`].
-pub(crate) async fn check_inherited_rows(context: &Context) -> Result<(), MemberError> {
+pub async fn check_inherited_rows(context: &Context) -> Result<(), MemberError> {
     if context.outbox.get_status(&context.client).trade_count == 0 {
         return Ok(());
     }
@@ -75,7 +75,7 @@ pub(crate) async fn check_inherited_rows(context: &Context) -> Result<(), Member
 /// Keeps the inherited rows from holding a trade that the previous node released between
 /// [`check_inherited_rows`] and the claim at `claim_index`. A node that is not active queues no row, so
 /// such a release is later than each of them.
-pub(crate) async fn apply_late_releases(
+pub async fn apply_late_releases(
     context: &Context,
     claim_index: LogIndex,
 ) -> Result<(), MemberError> {
@@ -100,7 +100,7 @@ pub(crate) async fn apply_late_releases(
 }
 
 /// A `Release` without a request key does not count, because a node sends such a command by itself.
-pub(crate) fn list_back_office_releases(recorded: &RecordedCommand) -> Vec<TradeNumber> {
+pub fn list_back_office_releases(recorded: &RecordedCommand) -> Vec<TradeNumber> {
     let Outcome::Applied(receipt) = &recorded.outcome else { return Vec::new() };
     match recorded.command.decode_payload() {
         Ok((Command::Release { trade }, Some(_))) => vec![trade],

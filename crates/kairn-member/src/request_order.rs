@@ -32,11 +32,11 @@ const MAX_RECORDED_CHANGES: usize = 1 << 22;
 
 /// A value of a counter that only increases while the process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Position(u64);
+pub struct Position(u64);
 
 /// A [`Position`] as a client holds it. A restart or a takeover loses the changes since then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct OrderToken {
+pub struct OrderToken {
     process_id: u64,
     epoch: NodeEpoch,
     position: Position,
@@ -64,7 +64,7 @@ impl FromStr for OrderToken {
 
 /// When a request began.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct RequestStart {
+pub struct RequestStart {
     /// The position at which the node received the request.
     pub arrival: Position,
     /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
@@ -82,7 +82,7 @@ struct TokenValidity {
 
 /// A hash of a trade's date and id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct TradeSubject(u64);
+pub struct TradeSubject(u64);
 
 impl TradeSubject {
     pub fn new(trade_date: TradeDate, trade_id: &TradeId) -> Self {
@@ -109,7 +109,7 @@ enum Subject {
 
 /// Sets `subject` to `value`. Changes with equal values commute.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Change {
+pub struct Change {
     subject: Subject,
     value: u64,
     /// Whether it supersedes the changes that began before it.
@@ -232,7 +232,7 @@ impl<K: Eq + Hash> ChangeTable<K> {
 }
 
 #[derive(Default)]
-pub(crate) struct RequestOrder {
+pub struct RequestOrder {
     process_id: u64,
     last_position: AtomicU64,
     /// `None` until the node has a role.

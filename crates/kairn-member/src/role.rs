@@ -36,7 +36,7 @@ pub enum NodeRole {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RoleState {
+pub struct RoleState {
     pub role: NodeRole,
     /// The member's active epoch, which is 0 until a node has been active.
     pub epoch: NodeEpoch,
@@ -55,7 +55,7 @@ impl RoleState {
 }
 
 #[derive(Default)]
-pub(crate) struct SharedRole {
+pub struct SharedRole {
     pub state: watch::Sender<RoleState>,
     /// Notified at each sign that the history epoch or the node epoch has changed.
     pub check_requested: Notify,
@@ -73,7 +73,7 @@ impl SharedRole {
     }
 }
 
-pub(crate) struct PromotionRequest {
+pub struct PromotionRequest {
     pub start: RequestStart,
     /// Whether the queued rows may hold trades that were released since.
     pub holds_released_trades: bool,
@@ -116,7 +116,7 @@ fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeVi
 }
 
 /// Returns the role in which a node would start now, if no original of its directory runs.
-pub(crate) async fn find_start_role(
+pub async fn find_start_role(
     disk: &Arc<Disk>,
     is_standby: bool,
     view: &NodeView,
@@ -125,7 +125,7 @@ pub(crate) async fn find_start_role(
 }
 
 /// The only writer of [`SharedRole::state`].
-pub(crate) struct RoleManager {
+pub struct RoleManager {
     context: Arc<Context>,
     stored: Option<StoredRole>,
 }

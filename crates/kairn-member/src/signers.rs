@@ -11,7 +11,7 @@ use crate::BooksError;
 /// The current signers, with the certificates in which each set named its successor. The proof of
 /// a signer set therefore grows with the number of replica changes, not of batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SignerHistory {
+pub struct SignerHistory {
     pub network_id: NetworkId,
     pub signers: Vec<ReplicaKey>,
     pub changes: Vec<Certificate>,

@@ -35,7 +35,7 @@ pub(super) fn get_link_path(date: TradeDate, path: &Path) -> PathBuf {
 }
 
 /// A file of statements under `earlier/`.
-pub(crate) struct LinkedFile {
+pub struct LinkedFile {
     pub batches: RangeInclusive<u64>,
     date: TradeDate,
     directory: PathBuf,

@@ -27,9 +27,9 @@ pub struct Checkpoint {
     /// The last verified batch, or 0 before the member's first statement.
     pub(crate) settled_batch: BatchId,
     pub(crate) settled_digest: Digest,
-    pub(crate) signers: SignerHistory,
+    pub signers: SignerHistory,
     /// The date of the close of `settled_batch`.
-    pub(crate) date: TradeDate,
+    pub date: TradeDate,
     pub(crate) backlog: Backlog,
     /// Unused. It keeps the position of a field of format 1.
     reserved: u64,

@@ -98,7 +98,7 @@ impl Books {
     }
 
     /// Returns whether `pending` cannot settle until the network has taken the member's own record.
-    pub(crate) fn awaits_own_record(&self, pending: &PendingTrade) -> bool {
+    pub fn awaits_own_record(&self, pending: &PendingTrade) -> bool {
         let has_policy_hold =
             self.account.extension.policy_holds.contains_key(&pending.trade.number);
         !pending.trade.is_own_submission

@@ -45,7 +45,7 @@ use kairn_protocol::{
     BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
     MemberId, RecordedCommand, RequestKey, Rules, TradeDate, TradeNumber,
 };
-pub(crate) use net::add_positions;
+pub use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 pub(crate) use requests::{FinishedRequest, to_final_result};
 pub use rolled_trades::{CurrentShortfalls, NetworkConditions, RolledTrades, RolledTradesVersion};
@@ -135,25 +135,25 @@ pub(crate) const POLICY_HOLD_KEY: RequestKey =
 
 /// A verified statement, with the movements since the previous one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StatementRecord {
+pub struct StatementRecord {
     pub date: TradeDate,
     pub certified: CertifiedStatement,
     pub movements: Vec<Movement>,
     /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub trades: Option<Arc<trade_table::Rows>>,
+    pub(crate) trades: Option<Arc<trade_table::Rows>>,
     /// Present if the batch carried a trade of the member.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub carried: Option<CarriedRecord>,
+    pub(crate) carried: Option<CarriedRecord>,
 }
 
 /// The books before `first_batch`, whose `date` differs from that of the batch before it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct DayOpening {
+pub struct DayOpening {
     pub date: TradeDate,
     pub first_batch: BatchId,
-    pub balances: Amounts,
-    pub backlog: Backlog,
+    pub(crate) balances: Amounts,
+    pub(crate) backlog: Backlog,
     /// The date and first batch of an earlier opening with the same large backlog, which is then not stored again.
     #[serde(skip)]
     pub backlog_source: Option<(TradeDate, BatchId)>,

@@ -75,7 +75,7 @@ impl NetTotals {
 }
 
 /// Returns the non-zero sums of `left` and `sign` times `right`. All are in ascending order of asset.
-pub(crate) fn add_positions(left: &[Position], sign: i128, right: &[Position]) -> Vec<Position> {
+pub fn add_positions(left: &[Position], sign: i128, right: &[Position]) -> Vec<Position> {
     let mut sums = Vec::with_capacity(left.len() + right.len());
     let mut left = left.iter().peekable();
     for &Position { asset, net } in right {

@@ -42,7 +42,7 @@ impl Books {
     }
 
     /// Returns the batch of the next statement.
-    pub(crate) fn get_first_unsettled_batch(&self) -> BatchId {
+    pub fn get_first_unsettled_batch(&self) -> BatchId {
         self.frozen.front().map_or(self.collecting_batch, |batch| batch.call.batch_id)
     }
 
@@ -149,7 +149,7 @@ impl Books {
 
     /// Returns the `worst_case_cash` of `state`'s call without the receipts of unmatched sales, which
     /// the ledger counts although they can roll. With trades of earlier batches, it is an upper bound.
-    pub(crate) fn compute_worst_case_cash(&self, state: &CallState) -> u128 {
+    pub fn compute_worst_case_cash(&self, state: &CallState) -> u128 {
         let FundingCall { batch_id, worst_case_cash, .. } = *state.call;
         let Some(table) = self.get_table(batch_id) else { return worst_case_cash };
         // By counterparty: the unmatched receipts, and the least credit of the call that includes them.
@@ -194,9 +194,7 @@ impl Books {
     }
 
     /// Returns each pending trade, and the index in [`Self::list_calls`] of the call that includes it.
-    pub(crate) fn iter_pending_with_call(
-        &self,
-    ) -> impl Iterator<Item = (PendingTrade, Option<usize>)> {
+    pub fn iter_pending_with_call(&self) -> impl Iterator<Item = (PendingTrade, Option<usize>)> {
         let changes: Arc<[_]> =
             self.frozen.iter().map(|it| CarryChanges::with_retried(&it.call)).collect();
         let rows = self
@@ -233,9 +231,7 @@ impl Books {
     }
 
     /// Returns each unsettled trade that either party has ever held, released or agreed to cancel.
-    pub(crate) fn iter_instructions(
-        &self,
-    ) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
+    pub fn iter_instructions(&self) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
         self.account.instructions.iter().map(|(number, instructions)| (*number, *instructions))
     }
 

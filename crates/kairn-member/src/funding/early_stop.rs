@@ -49,7 +49,7 @@ enum Phase {
     Closed,
 }
 
-pub(crate) struct EarlyStop {
+pub struct EarlyStop {
     environment: Environment,
     data_directory: PathBuf,
     phase: Arc<Mutex<Phase>>,
@@ -120,10 +120,7 @@ impl EarlyStop {
 }
 
 /// Sends a stop with each of `keys`. The node must send no other funding setting until this returns.
-pub(crate) async fn send_early_stops(
-    context: &Context,
-    keys: Vec<RequestKey>,
-) -> Result<(), MemberError> {
+pub async fn send_early_stops(context: &Context, keys: Vec<RequestKey>) -> Result<(), MemberError> {
     if keys.is_empty() {
         return Ok(());
     }
@@ -151,7 +148,7 @@ async fn store_discarded_stops(
 
 /// Has the ledger record the key of each discarded stop, so that an old copy of its file has no effect.
 /// It keeps the ids if the node is not active.
-pub(crate) async fn invalidate_discarded_stops(context: &Context) -> Result<(), MemberError> {
+pub async fn invalidate_discarded_stops(context: &Context) -> Result<(), MemberError> {
     let stop_ids = context.disk.run(|disk| read_stop_ids(disk, &get_discarded_stop_file())).await?;
     if stop_ids.is_empty() {
         return Ok(());

@@ -23,7 +23,7 @@ struct Answer {
     epoch: NodeEpoch,
 }
 
-pub(crate) struct Funder {
+pub struct Funder {
     context: Arc<Context>,
     policy: FundingPolicy,
     rule: Option<FundingRule>,

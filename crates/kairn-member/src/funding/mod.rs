@@ -6,8 +6,8 @@ mod own_record;
 mod policy;
 mod switch;
 
-pub(crate) use early_stop::{EarlyStop, invalidate_discarded_stops, send_early_stops};
-pub(crate) use funder::Funder;
-pub(crate) use own_record::block_trusted_trades;
+pub use early_stop::{EarlyStop, invalidate_discarded_stops, send_early_stops};
+pub use funder::Funder;
+pub use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
-pub(crate) use switch::FundingSwitch;
+pub use switch::FundingSwitch;

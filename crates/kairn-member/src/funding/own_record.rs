@@ -32,7 +32,7 @@ pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberEr
 
 /// Keeps the trades that were accepted on trust, and lack an own record, from settling. Returns whether
 /// every command applied, so that `batch_id` may be authorised.
-pub(crate) async fn block_trusted_trades(
+pub async fn block_trusted_trades(
     context: &Context,
     batch_id: Option<BatchId>,
 ) -> Result<bool, MemberError> {

@@ -31,7 +31,7 @@ struct Request {
     stop_sequence: u64,
 }
 
-pub(crate) struct FundingSwitch {
+pub struct FundingSwitch {
     request: watch::Sender<Request>,
     recorded_revision: watch::Sender<u64>,
     /// The contents of the file. It is locked during a write.

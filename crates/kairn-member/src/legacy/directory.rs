@@ -12,7 +12,7 @@ const FORMAT_1_FILES: [&str; 3] = ["funding-switch", "confirmed-index", "policy-
 
 /// Fails, without a change to the directory, if it has a file that needs the conversion.
 /// Call it before anything writes to the directory.
-pub(crate) fn check_directory_age(disk: &Disk, genesis: &Genesis) -> Result<(), MemberError> {
+pub fn check_directory_age(disk: &Disk, genesis: &Genesis) -> Result<(), MemberError> {
     if Rules::new(genesis.rules_version).has(FORMAT_2_CAPABILITY) {
         return Ok(());
     }

@@ -7,7 +7,7 @@ mod padded_ids;
 mod policy_holds;
 mod requests;
 
-pub(crate) use directory::check_directory_age;
-pub(crate) use padded_ids::{check_trade_date, find_last_padded_date};
-pub(crate) use policy_holds::release_matched_holds;
-pub(crate) use requests::find_result;
+pub use directory::check_directory_age;
+pub use padded_ids::{check_trade_date, find_last_padded_date};
+pub use policy_holds::release_matched_holds;
+pub use requests::find_result;

@@ -14,7 +14,7 @@ use crate::{
 const STRICT_IDS_CAPABILITY: Capability = Capability::Matching;
 
 /// Returns the last trade date that can have such an id, unless the retention window has passed it.
-pub(crate) async fn find_last_padded_date(
+pub async fn find_last_padded_date(
     context: &Context,
     genesis: &Genesis,
 ) -> Result<Option<TradeDate>, MemberError> {
@@ -67,7 +67,7 @@ fn find_statement_time_ms(disk: &Disk) -> Result<Option<u64>, MemberError> {
 }
 
 /// `last_padded_date` is the result of [`find_last_padded_date`].
-pub(crate) fn check_trade_date(
+pub fn check_trade_date(
     trade_date: TradeDate,
     last_padded_date: Option<TradeDate>,
 ) -> Result<(), MemberError> {

@@ -16,7 +16,7 @@ use crate::{
 const CONCURRENT_COMMANDS: usize = 64;
 
 /// Releases each hold of the policy once the trade has an own record, or the ledger awaits one.
-pub(crate) async fn release_matched_holds(context: &Context) -> Result<(), MemberError> {
+pub async fn release_matched_holds(context: &Context) -> Result<(), MemberError> {
     let mut confirmed = BackOfficeHolds::default();
     let mut cursor = 0;
     loop {

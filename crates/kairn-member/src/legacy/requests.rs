@@ -6,7 +6,7 @@ use crate::{MemberError, context::Context};
 
 /// Returns the result of `key` if the stream recorded it before rules 4. It waits until the books
 /// have read that part of the stream.
-pub(crate) async fn find_result(
+pub async fn find_result(
     context: &Context,
     key: RequestKey,
 ) -> Option<Result<Receipt, MemberError>> {

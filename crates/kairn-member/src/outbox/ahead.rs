@@ -76,7 +76,7 @@ pub(super) async fn send_ahead(
 }
 
 /// Sends `rows` ahead, and waits until each has its answer. Returns the subjects of those that were withdrawn.
-pub(crate) async fn withdraw_rows(
+pub async fn withdraw_rows(
     context: &Context,
     rows: Vec<RowId>,
     arrival: Position,

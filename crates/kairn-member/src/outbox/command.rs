@@ -18,7 +18,7 @@ use crate::{
 
 pub(super) type CommandReply = oneshot::Sender<Result<Receipt, MemberError>>;
 
-pub(crate) struct Signer {
+pub struct Signer {
     pub network_id: NetworkId,
     pub member: MemberId,
     pub key: SecretKey,
@@ -32,7 +32,7 @@ impl Signer {
     }
 }
 
-pub(crate) struct CommandRequest {
+pub struct CommandRequest {
     /// See [`SignedCommand::payload`].
     pub payload: Bytes,
     /// Requests with equal keys share one command while it has no outcome.
@@ -46,7 +46,7 @@ pub(crate) struct CommandRequest {
 
 /// What must hold whenever a command is signed, so that it undoes no later decision.
 #[derive(Clone, Default)]
-pub(crate) struct Precondition {
+pub struct Precondition {
     /// The request of the back office, and what it changes.
     pub request: Option<(RequestStart, Vec<Change>)>,
     /// The batch that the command authorises.

@@ -116,7 +116,7 @@ impl ExpiredGroups {
 /// Returns false if this node may still have to send a hold for a group before `cursor`, now or after a
 /// promotion. A restart from a checkpoint at `cursor` would not find that group. `overdue_bytes` is the
 /// length of the stream since a checkpoint became due.
-pub(crate) async fn wait_for_expired_holds(
+pub async fn wait_for_expired_holds(
     context: &Context,
     cursor: LogIndex,
     overdue_bytes: u64,

@@ -64,7 +64,7 @@ struct OutboxFiles {
     failure: Option<MemberError>,
 }
 
-pub(crate) struct Outbox {
+pub struct Outbox {
     shared: Mutex<Shared>,
     disk: Arc<Disk>,
     /// Held for a whole flush. The flushes that wait for it then find their records written.
@@ -165,7 +165,6 @@ impl Outbox {
     }
 
     /// Delays further submissions, as one in progress does.
-    #[cfg(test)]
     pub async fn lock_submissions(&self) -> tokio::sync::MutexGuard<'_, ()> {
         self.submission_lock.lock().await
     }

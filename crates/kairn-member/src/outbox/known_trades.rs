@@ -37,7 +37,7 @@ const TRADES_PER_READ: usize = 1 << 16;
 /// The pending trades that a row repeats, each with its own row if that row can hold it.
 type KnownTrades = FxHashMap<TradeSubject, Option<(TradeNumber, RowId)>>;
 
-pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberError> {
+pub async fn handle_known_trades(context: &Context) -> Result<(), MemberError> {
     tokio::select! {
         biased;
         result = handle_refused_rows(context) => result,

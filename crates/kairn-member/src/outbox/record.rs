@@ -70,7 +70,7 @@ pub(super) struct RecoveredCommand {
     pub batch_id: Option<BatchId>,
 }
 
-pub(crate) struct RecoveredOutbox {
+pub struct RecoveredOutbox {
     pub(super) log: Log,
     pub(super) durable_end: DurableEnd,
     /// By id, each with the index of its last record.

@@ -28,9 +28,7 @@ impl Drop for StopGuard {
     }
 }
 
-pub(crate) fn send_commands(
-    context: Arc<Context>,
-) -> impl Future<Output = Result<(), MemberError>> {
+pub fn send_commands(context: Arc<Context>) -> impl Future<Output = Result<(), MemberError>> {
     let guard = StopGuard(context.outbox.clone());
     async move {
         let StopGuard(outbox) = &guard;

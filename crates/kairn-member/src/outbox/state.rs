@@ -46,7 +46,7 @@ const MAX_OPEN_COMMANDS: usize = 4096;
 /// The lock is released after this many groups, because rows that move to a lane use no window.
 const MAX_GROUPS_PER_CALL: usize = 32;
 
-pub(crate) struct OutboxState {
+pub struct OutboxState {
     pub(super) signer: Signer,
     pub(super) role: RoleState,
     pub(super) is_stopped: bool,

@@ -20,7 +20,7 @@ pub struct NewTrade {
 }
 
 impl NewTrade {
-    pub(crate) fn to_subject(self) -> TradeSubject {
+    pub fn to_subject(self) -> TradeSubject {
         TradeSubject::new(self.trade_date, &self.trade_id)
     }
 }

@@ -17,7 +17,7 @@ const INVALID_TERMS_BIT: u16 = 1 << 15;
 
 /// Identifies a submitted trade with all its terms and its conflict flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct RowId {
+pub struct RowId {
     pub subject: TradeSubject,
     /// A hash of 47 bits, the counterparty, and in the lowest bit the conflict flag.
     terms: u64,

@@ -6,12 +6,12 @@ use kairn_protocol::{BatchId, CertifiedStatement, MemberId, Statement, TradeDate
 
 use super::trades::list_final_trades;
 use crate::{
-    BookedTrade, BooksError, MemberError, api::types::TradeState, archive::LinkedFile,
-    books::StatementRecord, disk::Disk,
+    BookedTrade, BooksError, MemberError, archive::LinkedFile, books::StatementRecord, disk::Disk,
+    statement::views::TradeState,
 };
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum ReadError {
+pub enum ReadError {
     #[error("the member has no settled batch in this range on {0}")]
     NoBatches(TradeDate),
     #[error(
@@ -36,7 +36,7 @@ pub(crate) enum ReadError {
     Output(#[from] io::Error),
 }
 
-pub(crate) struct ArchiveReader {
+pub struct ArchiveReader {
     pub(super) disk: Arc<Disk>,
     member: MemberId,
     /// In ascending order.

@@ -7,8 +7,8 @@ use kairn_protocol::{AssetId, BatchId, MemberId, Statement};
 use super::{NameSource, describe_transfers};
 use crate::{
     BooksError, Movement,
-    api::types::{BalanceLine, CounterpartyLine, I128, MovementKind, MovementView, U64},
     books::{Amounts, sum_transfers},
+    statement::views::{BalanceLine, CounterpartyLine, I128, MovementKind, MovementView, U64},
 };
 
 pub(super) struct BalanceReplay {

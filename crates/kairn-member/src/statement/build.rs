@@ -18,11 +18,11 @@ use super::{
 };
 use crate::{
     Checkpoint,
-    api::types::{FinalTradeLine, MovementView},
     books::{Amounts, Backlog, StatementRecord, chain_movements},
+    statement::views::{FinalTradeLine, MovementView},
 };
 
-pub(crate) struct Day {
+pub struct Day {
     reader: ArchiveReader,
     pub(super) network_id: NetworkId,
     pub(super) date: TradeDate,

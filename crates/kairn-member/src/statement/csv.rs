@@ -1,4 +1,4 @@
-//! The daily statement, and lists of trades, as CSV.
+//! The daily statement as CSV.
 
 use std::{
     borrow::Cow,
@@ -8,7 +8,7 @@ use std::{
 use serde::Serialize;
 
 use super::{Day, NameSource, ReadError};
-use crate::api::types::{BalanceLine, PendingLine, QueuedPage, TradeView};
+use crate::statement::views::{BalanceLine, PendingLine, TradeView};
 
 const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
                       trade_id,trade_date,side,quantity,amount,roll_reason\n";
@@ -126,18 +126,4 @@ impl Day {
         }
         Ok(writer.flush()?)
     }
-}
-
-/// Returns `trades` as a file for `kairn submit`.
-pub fn format_trade_file(page: &QueuedPage) -> Vec<u8> {
-    let header =
-        Vec::from("trade_id,trade_date,buyer,seller,isin,quantity,amount,holds_conflicts\n");
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(header);
-    for (index, trade) in (0..).zip(&page.trades) {
-        let holds_conflicts = page.no_conflict_hold_indexes.binary_search(&index).is_err();
-        writer
-            .serialize((trade, holds_conflicts))
-            .expect("a row is flat, and the output is memory");
-    }
-    writer.into_inner().expect("the output is memory")
 }

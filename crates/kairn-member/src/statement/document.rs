@@ -22,7 +22,7 @@ use super::{
     proof::{FORMAT_VERSION, ProofBatch},
     verify::{Verifier, decode_hex, require},
 };
-use crate::api::types::{
+use crate::statement::views::{
     BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, MovementView, PendingLine,
 };
 

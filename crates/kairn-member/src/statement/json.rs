@@ -1,4 +1,4 @@
-//! Writes a statement as the JSON of a [`crate::api::types::DailyStatement`].
+//! Writes a statement as the JSON of a [`crate::statement::views::DailyStatement`].
 
 use std::io::{self, Write};
 

@@ -16,11 +16,8 @@ use super::{
 };
 use crate::{
     BookedTrade, BooksError, Movement,
-    api::{
-        names::describe_roll_reason,
-        types::{DailyStatement, PendingLine},
-    },
     books::Amounts,
+    statement::views::{DailyStatement, PendingLine, describe_roll_reason},
 };
 
 /// The changes of signers, the previous statement, and the batches.

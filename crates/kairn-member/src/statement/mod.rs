@@ -9,6 +9,7 @@ mod build;
 mod csv;
 mod directory;
 mod document;
+mod integers;
 mod json;
 mod legacy;
 mod pending_trades;
@@ -16,44 +17,31 @@ mod proof;
 mod report;
 mod trades;
 mod verify;
+pub mod views;
 
 use kairn_protocol::{AssetId, MemberId, Statement};
 
-pub(crate) use self::{
+pub use self::{
     archive_reader::{ArchiveReader, ReadError},
     build::Day,
 };
 pub use self::{
-    csv::format_trade_file,
     document::{verify_daily_statement, verify_statement_file},
     report::VerificationReport,
     verify::VerificationError,
 };
 use crate::{
     BookedTrade,
-    api::{
-        names::Names,
-        types::{I128, MovementKind, MovementView, TradeView, U64},
-    },
+    statement::views::{I128, MovementKind, MovementView, TradeView, U64},
 };
 
 /// The source of names: the node's directory, or that of a proof.
-pub(crate) trait NameSource {
+pub trait NameSource {
     fn get_asset_name(&self, asset: AssetId) -> String;
     fn get_bic(&self, member: MemberId) -> String;
 }
 
-impl NameSource for Names {
-    fn get_asset_name(&self, asset: AssetId) -> String {
-        Names::get_asset_name(self, asset)
-    }
-
-    fn get_bic(&self, member: MemberId) -> String {
-        Names::get_bic(self, member)
-    }
-}
-
-pub(crate) fn describe_transfers(
+pub fn describe_transfers(
     names: &impl NameSource,
     statement: &Statement,
 ) -> impl Iterator<Item = MovementView> {
@@ -66,7 +54,7 @@ pub(crate) fn describe_transfers(
     })
 }
 
-pub(crate) fn describe_trade(
+pub fn describe_trade(
     names: &impl NameSource,
     member: MemberId,
     booked: &BookedTrade,

@@ -5,7 +5,7 @@ use std::fmt;
 use kairn_protocol::Digest;
 use serde::Serialize;
 
-use crate::api::types::U64;
+use crate::statement::views::U64;
 
 /// The most assets that the text of a report names.
 const MAX_LISTED_ASSETS: usize = 10;

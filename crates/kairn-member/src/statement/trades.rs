@@ -10,10 +10,7 @@ use super::{
 };
 use crate::{
     BooksError,
-    api::{
-        names::describe_roll_reason,
-        types::{FinalTradeLine, PendingLine, TradeState},
-    },
+    statement::views::{FinalTradeLine, PendingLine, TradeState, describe_roll_reason},
 };
 
 /// Returns the trades that `statement` rolls, with their reasons, in ascending order.

@@ -15,9 +15,9 @@ use super::{
 };
 use crate::{
     BooksError,
-    api::types::{BalanceLine, U64},
     books::chain_movements,
     signers::SignerHistory,
+    statement::views::{BalanceLine, U64},
 };
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

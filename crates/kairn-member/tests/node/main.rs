@@ -1,34 +1,13 @@
 //! Member nodes against real replicas.
 
 mod allowance;
-mod api;
-mod backlog_api;
-mod cached_names;
-mod complete_statements;
-mod concurrent_projections;
-mod earlier_rules;
-mod exactly_once;
+#[allow(dead_code)]
 mod fixture;
-mod freshness;
 mod funding;
 mod gateways;
-mod id_holds;
-mod interrupted_instructions;
 mod known_outbox_issues;
 mod lost_disk;
-mod matching;
-mod outage;
-mod outbox;
-mod process_fixture;
-mod proxy;
-mod recovery;
 mod refusals;
-mod request_order;
 mod slow_disk;
 mod slow_nodes;
-mod standby;
-mod statements;
 mod switch;
-mod trust;
-mod undated_lookups;
-mod upgrade;

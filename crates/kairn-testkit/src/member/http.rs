@@ -4,9 +4,10 @@ use std::{borrow::Cow, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kairn_api::load_secret;
-use kairn_member::{
-    ApiConfig, ApiServer,
-    api::types::{SubmissionStatus, U64},
+use kairn_member::ApiConfig;
+use kairn_member_api::{
+    ApiServer,
+    types::{SubmissionStatus, U64},
 };
 use kairn_protocol::{MemberId, Side, TradeAck, TradeDate, TradeNumber, TradeRejection};
 use kairn_scenario::ScheduledTrade;

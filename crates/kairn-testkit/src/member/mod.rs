@@ -174,7 +174,7 @@ impl Member {
         let poller = Poller::new("the node starts", RESTART_TIMEOUT);
         let task = tokio::spawn(async move {
             loop {
-                let start = MemberNode::start_with_api(
+                let start = kairn_member_api::ApiServer::start_with_node(
                     (config.clone(), NodeOptions { is_standby, holds_conflicts }),
                     key.clone(),
                     environment.clone(),

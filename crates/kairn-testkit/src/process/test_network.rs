@@ -3,7 +3,8 @@
 use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use kairn_member::{MemberConfig, api::ApiClient};
+use kairn_member::MemberConfig;
+use kairn_member_api::ApiClient;
 use kairn_platform::{FileSystem, LocalFileSystem};
 use kairn_protocol::{GatewayInfo, ReplicaInfo};
 use rustix::process::Signal;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kairn_client::{Client, ClientError, Directory, DirectoryCache};
-use kairn_member::api::types::{U64, U128};
+use kairn_member_api::types::{U64, U128};
 use kairn_protocol::{
     Answer, HistoryEpoch, HistoryEpochId, LogIndex, Query, SupplyMovement, is_in_history,
 };

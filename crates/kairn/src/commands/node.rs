@@ -20,7 +20,7 @@ pub fn run_gateway(args: NodeArgs) -> anyhow::Result<()> {
 
 pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {
     enforce_core_limit()?;
-    kairn_member::run_process(MemberConfig::load(&args.config)?)
+    kairn_member_api::run_process(MemberConfig::load(&args.config)?)
 }
 
 pub fn run_replica(args: NodeArgs) -> anyhow::Result<()> {

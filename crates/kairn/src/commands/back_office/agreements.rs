@@ -2,7 +2,7 @@
 
 use std::{hash::Hash, path::PathBuf};
 
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient,
     types::{AgreementLimitView, AgreementModeView, AgreementView, CommandRequest, U64},
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient, ApiClientError,
     types::{EventPage, EventView, TradeView},
 };

@@ -1,6 +1,6 @@
 //! `kairn funding`: the node's problems, its funding calls, and what the collecting batch will need.
 
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient, ApiClientError,
     types::{CommandRequest, FundingCallView, NetworkState, NodeStatus, Projection},
 };

@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient, ApiClientError,
     types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest, TradeView},
 };

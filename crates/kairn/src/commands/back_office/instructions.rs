@@ -1,7 +1,7 @@
 //! Commands that change a member's caps and balances.
 
 use anyhow::ensure;
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient,
     types::{CommandRequest, CommandResult, U64},
 };

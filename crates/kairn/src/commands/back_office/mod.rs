@@ -15,7 +15,7 @@ mod trade_instructions;
 
 use crate::output::Output;
 use instructions::{AssetAmountArgs, AssetArgs, AuthoriseArgs};
-use kairn_member::api::types::InstructionKind;
+use kairn_member_api::types::InstructionKind;
 use node_args::{NodeArgs, WithNode};
 use trade_instructions::{TradeInstructionArgs, instruct_trades};
 

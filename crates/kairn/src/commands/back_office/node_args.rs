@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use kairn_api::load_secret;
-use kairn_member::{MemberConfig, api::ApiClient};
+use kairn_member::MemberConfig;
+use kairn_member_api::ApiClient;
 use kairn_protocol::find_by_bic;
 
 use crate::{exit::WRITES, output::Output, session::NetworkArgs};

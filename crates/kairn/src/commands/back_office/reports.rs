@@ -1,6 +1,6 @@
 //! What the member's node knows: trades and balances.
 
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient,
     types::{NodeStatus, PendingTradeView},
 };

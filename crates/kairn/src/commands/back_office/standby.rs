@@ -1,6 +1,6 @@
 //! `kairn promote` and `kairn queued`: the takeover by another node of the member.
 
-use kairn_member::api::{ApiClient, format_trade_file};
+use kairn_member_api::{ApiClient, format_trade_file};
 
 use crate::output::Output;
 

@@ -3,7 +3,8 @@
 use std::{fs::File, io, path::PathBuf};
 
 use anyhow::Context;
-use kairn_member::{api::ApiClient, verify_statement_file};
+use kairn_member::verify_statement_file;
+use kairn_member_api::ApiClient;
 use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
 

@@ -4,7 +4,7 @@ use std::{hash::Hash, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use compact_str::{CompactString, ToCompactString};
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient,
     types::{SubmissionStatus, TradeResult, U64},
 };

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use kairn_member::api::{
+use kairn_member_api::{
     ApiClient,
     types::{CommandRequest, InstructionKind, InstructionReport, InstructionRequest},
 };

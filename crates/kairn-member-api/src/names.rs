@@ -1,0 +1,164 @@
+//! Translates between the network's indexes and the BICs and ISINs of the API.
+
+use std::{cell::Cell, sync::Arc};
+
+use kairn_client::Directory;
+use kairn_member::{
+    BookedTrade, PendingTrade, TradeInstructions,
+    statement::{NameSource, describe_trade, views::describe_roll_reason},
+};
+use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, TradeNumberSet};
+
+use super::types::{AssetTotal, I128, PendingTradeView, PositionView, TradeView, U64, U128};
+
+pub(crate) struct InstructedTrade {
+    pub pending: PendingTrade,
+    pub instructions: TradeInstructions,
+    pub is_held_for_conflict: bool,
+}
+
+pub(crate) struct Names {
+    directory: Arc<Directory>,
+    pub member: MemberId,
+    has_missed: Cell<bool>,
+}
+
+impl Names {
+    pub fn new(directory: Arc<Directory>, member: MemberId) -> Self {
+        Self { directory, member, has_missed: Cell::new(false) }
+    }
+
+    /// Returns whether any look-up has failed.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.get()
+    }
+
+    fn note_miss<T>(&self, result: Option<T>) -> Option<T> {
+        self.has_missed.update(|has_missed| has_missed || result.is_none());
+        result
+    }
+
+    pub fn find_member(&self, bic: &str) -> Option<MemberId> {
+        self.note_miss(self.directory.find_member(bic))
+    }
+
+    pub fn find_instrument(&self, isin: &str) -> Option<AssetId> {
+        self.note_miss(self.directory.find_instrument(isin))
+    }
+
+    pub fn find_asset(&self, name: &str) -> Option<AssetId> {
+        self.note_miss(self.directory.find_asset(name))
+    }
+
+    pub fn get_bic(&self, member: MemberId) -> String {
+        let bic = self.note_miss(self.directory.get_bic(member));
+        bic.map_or_else(|| format!("member {member}"), str::to_owned)
+    }
+
+    pub fn get_asset_name(&self, asset: AssetId) -> String {
+        let name = self.note_miss(self.directory.get_asset_name(asset));
+        name.map_or_else(|| format!("asset {asset}"), str::to_owned)
+    }
+
+    pub fn describe_trade(&self, booked: &BookedTrade) -> TradeView {
+        describe_trade(self, self.member, booked)
+    }
+
+    pub fn describe_pending(
+        &self,
+        InstructedTrade { pending, instructions, is_held_for_conflict }: &InstructedTrade,
+    ) -> PendingTradeView {
+        PendingTradeView {
+            trade: self.describe_trade(&pending.trade),
+            roll_reason: pending.roll_reason.map(describe_roll_reason),
+            wait_reason: self
+                .find_wait_reason(pending, instructions)
+                .map_or_else(|| "next_batch".to_owned(), describe_roll_reason),
+            is_held: instructions.own.is_held,
+            is_held_by_counterparty: instructions.counterparty.is_held,
+            is_cancel_requested: instructions.own.is_cancel_requested,
+            is_cancel_requested_by_counterparty: instructions.counterparty.is_cancel_requested,
+            has_own_record: pending.has_own_record,
+            is_held_for_conflict: *is_held_for_conflict,
+            awaits_own_submission: pending.is_unmatched && !pending.trade.is_own_submission,
+            awaits_counterparty_submission: pending.is_unmatched && pending.trade.is_own_submission,
+        }
+    }
+
+    /// Unlike the reason of the last roll, this follows the instructions and suspensions since then.
+    fn find_wait_reason(
+        &self,
+        pending: &PendingTrade,
+        instructions: &TradeInstructions,
+    ) -> Option<RollReason> {
+        use RollReason::*;
+        let is_shortage = |reason: &RollReason| {
+            matches!(
+                reason,
+                OwnCash
+                    | OwnSecurities
+                    | CounterpartyCash
+                    | CounterpartySecurities
+                    | OwnNotAuthorised
+                    | OwnNoAnswer
+            )
+        };
+        find_withholding(&self.directory, self.member, pending, instructions)
+            .or(pending.roll_reason.filter(is_shortage))
+    }
+
+    pub fn describe_positions(&self, positions: &[Position]) -> Vec<PositionView> {
+        let describe = |position: &Position| PositionView {
+            asset: self.get_asset_name(position.asset),
+            net: I128(position.net),
+        };
+        positions.iter().map(describe).collect()
+    }
+
+    pub fn describe_shortfalls(&self, shortfalls: &[(AssetId, u128)]) -> Vec<AssetTotal> {
+        let describe = |&(asset, amount)| AssetTotal {
+            asset: self.get_asset_name(asset),
+            amount: U128(amount),
+        };
+        shortfalls.iter().map(describe).collect()
+    }
+}
+
+impl NameSource for Names {
+    fn get_asset_name(&self, asset: AssetId) -> String {
+        Names::get_asset_name(self, asset)
+    }
+
+    fn get_bic(&self, member: MemberId) -> String {
+        Names::get_bic(self, member)
+    }
+}
+
+/// Returns why a trade of `member` cannot settle now, whatever its parties' cover.
+pub(super) fn find_withholding(
+    directory: &Directory,
+    member: MemberId,
+    pending: &PendingTrade,
+    TradeInstructions { own, counterparty }: &TradeInstructions,
+) -> Option<RollReason> {
+    let conditions = [
+        (own.is_cancel_requested && counterparty.is_cancel_requested, RollReason::Cancelling),
+        (own.is_held, RollReason::OwnHold),
+        (counterparty.is_held, RollReason::CounterpartyHold),
+        (
+            pending.is_unmatched && pending.trade.is_own_submission,
+            RollReason::CounterpartyUnmatched,
+        ),
+        (pending.is_unmatched, RollReason::OwnUnmatched),
+        (
+            directory.is_suspended(member)
+                || directory.is_suspended(pending.trade.terms.counterparty),
+            RollReason::Suspended,
+        ),
+    ];
+    conditions.into_iter().find(|(is_met, _)| *is_met).map(|(_, reason)| reason)
+}
+
+pub(super) fn describe_numbers(numbers: &TradeNumberSet) -> Vec<U64> {
+    numbers.iter().map(|TradeNumber(number)| U64(number)).collect()
+}
