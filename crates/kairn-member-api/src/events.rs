@@ -11,8 +11,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kairn_member::{
-    BookedTrade, BooksError, MemberNode, read_confirmed_page,
-    signers::SignerHistory,
+    BookedTrade, BooksError, MemberNode,
+    books::SignerHistory,
+    read_confirmed_page,
     statement::{describe_transfers, views::describe_roll_reason},
 };
 use kairn_protocol::{

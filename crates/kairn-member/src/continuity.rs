@@ -10,10 +10,10 @@ use kairn_protocol::{
 
 use crate::{
     MemberError, Rollback,
+    books::SignerHistory,
     confirmed_commands::has_confirmed_command,
     context::{Context, Progress},
     disk::ValueFile,
-    signers::SignerHistory,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);

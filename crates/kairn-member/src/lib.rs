@@ -17,7 +17,6 @@ extern crate self as kairn_member;
 
 pub mod activation;
 mod archive;
-pub mod books;
 mod commands;
 mod config;
 mod confirmed_commands;
@@ -38,7 +37,6 @@ mod node;
 #[allow(dead_code)]
 #[path = "../tests/node/fixture.rs"]
 mod node_fixture;
-mod observer;
 pub mod outbox;
 mod rebuild;
 mod recent_submissions;
@@ -46,21 +44,20 @@ pub mod released_conflicts;
 mod remote_checkpoint;
 pub mod request_order;
 pub mod role;
-pub mod signers;
 pub mod statement;
 
-pub use books::{
-    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
-    CurrentShortfalls, Movement, NetworkConditions, PartyInstructions, PendingTrade, RolledTrades,
-    RolledTradesVersion, SettledBatch, TradeInstructions, TradeOutcome,
-};
 pub use config::{ApiConfig, MemberConfig};
 pub use confirmed_page::read_confirmed_page;
 pub use error::{MemberError, Rollback};
 pub use funding::{FundingDecision, FundingPolicy, FundingRule};
+pub use kairn_books as books;
+pub use kairn_books::{
+    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
+    CurrentShortfalls, Movement, NetworkConditions, Observer, PartyInstructions, PendingTrade,
+    RolledTrades, RolledTradesVersion, SettledBatch, TradeInstructions, TradeOutcome,
+};
 pub use kairn_http::TlsConfig;
 pub use node::{MemberNode, NodeConfig, NodeOptions};
-pub use observer::Observer;
 pub use outbox::{
     Delay, MAX_QUEUED_TRADES, NewTrade, OutboxStatus, Submission, SubmissionProgress,
 };

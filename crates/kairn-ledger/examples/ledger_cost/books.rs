@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_member::{Books, BooksUpdate};
+use kairn_books::{Books, BooksUpdate};
 use kairn_protocol::*;
 use kairn_testkit::Workload;
 

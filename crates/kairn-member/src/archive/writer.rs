@@ -1,6 +1,6 @@
 //! Stores statements and checkpoints, without ever making the books wait for the disk.
 
-use kairn_protocol::{AssetAmount, BatchId};
+use kairn_protocol::BatchId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -33,23 +33,6 @@ pub(crate) struct ArchiveWriter {
     unstored: Mutex<UnstoredBatches>,
     batches_added: Notify,
     pub uploader: CheckpointUploader,
-}
-
-impl StatementRecord {
-    pub(crate) fn batch_id(&self) -> BatchId {
-        self.certified.certificate.result.batch_id
-    }
-
-    pub(super) fn estimate_size(&self) -> usize {
-        const CERTIFICATE_BYTES: usize = 1024;
-        let amount_count: usize = self.movements.iter().map(|it| it.amounts.len() + 2).sum();
-        let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
-        CERTIFICATE_BYTES
-            + trade_bytes
-            + self.carried.as_ref().map_or(0, |carried| size_of_val(&*carried.positions))
-            + self.certified.statement.len()
-            + amount_count * size_of::<AssetAmount>()
-    }
 }
 
 impl ArchiveWriter {

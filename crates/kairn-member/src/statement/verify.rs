@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     BooksError,
+    books::SignerHistory,
     books::chain_movements,
-    signers::SignerHistory,
     statement::views::{BalanceLine, U64},
 };
 

@@ -22,11 +22,7 @@ pub struct Movement {
 
 impl Movement {
     /// Applies the movement to `balances`, or its inverse if `is_reversed`.
-    pub(crate) fn apply(
-        &self,
-        balances: &mut Amounts,
-        is_reversed: bool,
-    ) -> Result<(), BooksError> {
+    pub fn apply(&self, balances: &mut Amounts, is_reversed: bool) -> Result<(), BooksError> {
         let sign = if self.is_deposit == is_reversed { -1 } else { 1 };
         balances.update_each(&self.amounts, |item, balance| {
             u64::try_from(i128::from(balance) + sign * i128::from(item.amount))
@@ -50,7 +46,7 @@ pub struct TradeInstructions {
 
 impl TradeInstructions {
     /// Returns whether the trade is held or cancelled.
-    pub(super) fn is_withheld(self) -> bool {
+    pub(crate) fn is_withheld(self) -> bool {
         let Self { own, counterparty } = self;
         own.is_held
             || counterparty.is_held
@@ -59,7 +55,7 @@ impl TradeInstructions {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum AccountChange {
+pub enum AccountChange {
     Admitted(PublicKey),
     Deposited(Movement),
     /// An applied command of the member or its recovery key, other than a trade group.
@@ -78,7 +74,7 @@ pub(crate) enum AccountChange {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct CommandOrigin {
+pub struct CommandOrigin {
     pub sequence: u64,
     pub request_key: Option<RequestKey>,
     /// The checkpoint's cursor when the command applied.
@@ -89,26 +85,26 @@ pub(crate) struct CommandOrigin {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AccountExtension {
     /// Whether commands follow rules 4 or later, which also enforce the funding switch.
-    pub(super) has_ledger_request_keys: bool,
+    pub(crate) has_ledger_request_keys: bool,
     /// The sequence of the command that last set the funding switch.
-    pub(super) switch_sequence: u64,
+    pub(crate) switch_sequence: u64,
     /// The batches of `authorisations` that the funding policy authorised.
-    pub(super) automatic_batches: BTreeSet<BatchId>,
+    pub(crate) automatic_batches: BTreeSet<BatchId>,
     /// The trades that only the funding policy holds, each with a log index before its arrival.
-    pub(super) policy_holds: Arc<BTreeMap<TradeNumber, LogIndex>>,
+    pub(crate) policy_holds: Arc<BTreeMap<TradeNumber, LogIndex>>,
     /// The trades that a conflicting submission of the member has held since their last release.
-    pub(super) conflict_holds: Arc<BTreeSet<TradeNumber>>,
+    pub(crate) conflict_holds: Arc<BTreeSet<TradeNumber>>,
 }
 
 /// What a verified statement does to the account.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct BatchEffects {
+pub struct BatchEffects {
     pub balances: Vec<AssetAmount>,
     pub standing_draws: Vec<AssetAmount>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Account {
+pub struct Account {
     /// `None` before admission.
     pub signing_key: Option<PublicKey>,
     pub is_suspended: bool,
@@ -329,7 +325,7 @@ impl Account {
 }
 
 /// Extends the movements digest `previous` by `movements`.
-pub(crate) fn chain_movements(previous: Digest, movements: &[Movement]) -> Digest {
+pub fn chain_movements(previous: Digest, movements: &[Movement]) -> Digest {
     movements.iter().fold(previous, |digest, movement| {
         extend_movements_digest(digest, movement.is_deposit, &movement.amounts)
     })

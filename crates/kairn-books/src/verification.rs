@@ -21,7 +21,7 @@ use super::{
 const MIN_SHARED_BACKLOG_TRADES: usize = 10_000;
 
 /// Returns the net of the transfers of `statement` per asset, in its order, without zeros.
-pub(crate) fn sum_transfers(statement: &Statement) -> Vec<Position> {
+pub fn sum_transfers(statement: &Statement) -> Vec<Position> {
     let groups = statement.transfers.chunk_by(|left, right| left.asset == right.asset);
     let positions = groups.map(|transfers| Position {
         asset: transfers[0].asset,
@@ -55,7 +55,7 @@ fn advance_to(
 
 /// All that booking a statement needs. Computing it changes nothing, and booking cannot fail, so an
 /// error never leaves the checkpoint partly updated.
-pub(super) struct VerifiedBatch {
+pub(crate) struct VerifiedBatch {
     pub statement: Statement,
     pub digest: Digest,
     pub date: TradeDate,
@@ -75,7 +75,7 @@ pub(super) struct VerifiedBatch {
 }
 
 impl Books {
-    pub(super) fn verify_batch(
+    pub(crate) fn verify_batch(
         &self,
         certified: &CertifiedStatement,
     ) -> Result<VerifiedBatch, BooksError> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kairn_member::{Books, CurrentShortfalls, NetworkConditions};
+use kairn_books::{Books, CurrentShortfalls, NetworkConditions};
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -177,9 +177,8 @@ fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() 
         }
         // A trade that has not rolled for cover yet can add to the shortfalls, or pay for them.
         let books = read_books(&network, DEALER);
-        let has_cover_reason = |it: kairn_member::PendingTrade| {
-            it.roll_reason.is_some_and(RollReason::is_own_shortage)
-        };
+        let has_cover_reason =
+            |it: kairn_books::PendingTrade| it.roll_reason.is_some_and(RollReason::is_own_shortage);
         if books.iter_pending(TradeNumber(0)).all(has_cover_reason) {
             assert_eq!(settle_with_deposits(&network, &amounts), [], "seed {seed}");
             for index in 0..amounts.len() {

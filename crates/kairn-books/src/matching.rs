@@ -24,7 +24,7 @@ impl Books {
     }
 
     /// Notes that the member submitted `record`, a duplicate of a trade that may still be pending.
-    pub(super) fn mark_own_record(&mut self, log_index: LogIndex, record: &BookedTrade) {
+    pub(crate) fn mark_own_record(&mut self, log_index: LogIndex, record: &BookedTrade) {
         self.change_match_state(log_index, record.number, |first, state| {
             let is_match = (BookedTrade { is_own_submission: false, ..*record }) == *first;
             if is_match { MatchState::OwnRecord } else { state }
@@ -32,7 +32,7 @@ impl Books {
     }
 
     /// Only the member's own submission matches a counterparty's trade, whatever a replica says.
-    pub(super) fn apply_match_change(
+    pub(crate) fn apply_match_change(
         &mut self,
         log_index: LogIndex,
         number: TradeNumber,
@@ -48,7 +48,7 @@ impl Books {
 
     /// Applies the mode of the agreement that the member signed to a trade that it has just received.
     #[inline]
-    pub(super) fn apply_agreement_mode(&mut self, log_index: LogIndex, trade: &BookedTrade) {
+    pub(crate) fn apply_agreement_mode(&mut self, log_index: LogIndex, trade: &BookedTrade) {
         let limit = self.account.agreements.get(&trade.terms.counterparty);
         if limit.and_then(|limit| limit.get_mode()) == Some(AgreementMode::Matched) {
             self.apply_match_change(log_index, trade.number, false);
@@ -56,7 +56,7 @@ impl Books {
     }
 
     /// The submitter's cancellation of an unmatched trade counts for the other party too.
-    pub(super) fn apply_sole_cancellation(
+    pub(crate) fn apply_sole_cancellation(
         &mut self,
         number: TradeNumber,
         is_own: bool,
@@ -71,12 +71,12 @@ impl Books {
     }
 
     /// Returns, in ascending order, the pending trades that can settle on the counterparty's word alone.
-    pub(crate) fn iter_trusted_without_record(&self) -> impl Iterator<Item = TradeNumber> {
+    pub fn iter_trusted_without_record(&self) -> impl Iterator<Item = TradeNumber> {
         self.iter_in_state(MatchState::NoRecord).map(|trade| trade.number)
     }
 
     /// Returns the counterparties' trades that the ledger treats as unmatched despite an own record.
-    pub(crate) fn list_unmatched_with_record(&self) -> Vec<BookedTrade> {
+    pub fn list_unmatched_with_record(&self) -> Vec<BookedTrade> {
         let trades = self.iter_in_state(MatchState::UnmatchedWithOwnRecord);
         trades.filter(|trade| !trade.is_own_submission).collect()
     }
@@ -88,12 +88,12 @@ impl Books {
         })
     }
 
-    pub(crate) fn has_policy_holds(&self) -> bool {
+    pub fn has_policy_holds(&self) -> bool {
         !self.account.extension.policy_holds.is_empty()
     }
 
     /// Returns a log index before the arrival of every trade that only the policy holds.
-    pub(crate) fn find_oldest_policy_hold(&self) -> Option<LogIndex> {
+    pub fn find_oldest_policy_hold(&self) -> Option<LogIndex> {
         self.account.extension.policy_holds.values().copied().min()
     }
 
@@ -106,7 +106,7 @@ impl Books {
     }
 
     /// Returns the trades that only the policy holds, and that no longer need it.
-    pub(crate) fn list_releasable(&self) -> Vec<TradeNumber> {
+    pub fn list_releasable(&self) -> Vec<TradeNumber> {
         let is_releasable = |number: &TradeNumber| {
             self.find_pending(*number).is_some_and(|it| it.has_own_record || it.is_unmatched)
         };

@@ -18,11 +18,11 @@ use super::{
 
 /// The rolled trades, by the batch that acknowledged them. A clone shares them all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
+pub struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
 
 /// Derived from the [`Backlog`] of the checkpoint.
 #[derive(Clone, Debug, Default)]
-pub(super) struct BacklogNets {
+pub(crate) struct BacklogNets {
     pub carried: NetTotals,
     /// The carried trades that rolled for the member's own lack of cover.
     pub uncovered: NetTotals,
@@ -34,18 +34,18 @@ impl Backlog {
         self.iter_tables().flat_map(|table| table.iter_pending(TradeNumber(0)))
     }
 
-    pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
+    pub(crate) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         self.0.values().map(|table| &**table)
     }
 
-    pub(super) fn iter_tables_in(
+    pub(crate) fn iter_tables_in(
         &self,
         batch_ids: RangeInclusive<BatchId>,
     ) -> impl Iterator<Item = &TradeTable> {
         self.0.range(batch_ids).map(|(_, table)| &**table)
     }
 
-    pub(super) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {
+    pub(crate) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {
         Arc::downgrade(&self.0)
     }
 
@@ -53,11 +53,11 @@ impl Backlog {
         self.0.get(&batch_id).map(|table| &**table)
     }
 
-    pub(super) fn get_table_mut(&mut self, batch_id: BatchId) -> Option<&mut TradeTable> {
+    pub(crate) fn get_table_mut(&mut self, batch_id: BatchId) -> Option<&mut TradeTable> {
         Arc::make_mut(&mut self.0).get_mut(&batch_id).map(Arc::make_mut)
     }
 
-    pub(super) fn compute_nets(&self) -> BacklogNets {
+    pub(crate) fn compute_nets(&self) -> BacklogNets {
         let [mut carried, mut uncovered] = [(); 2].map(|()| Net::default());
         let mut summary = BacklogSummary::default();
         for table in self.iter_tables() {
@@ -79,7 +79,7 @@ impl Backlog {
     }
 
     /// Books the verified `outcomes` of the batch of `call`, which acknowledged `new_trades`.
-    pub(super) fn apply_batch(
+    pub(crate) fn apply_batch(
         &mut self,
         call: &FundingCall,
         mut new_trades: TradeTable,
@@ -120,7 +120,7 @@ impl Backlog {
 
 impl Books {
     /// Returns the member's own net of the earlier trades in the batch of `call`.
-    pub(super) fn net_earlier_trades(&self, call: &FundingCall) -> Result<NetTotals, BooksError> {
+    pub(crate) fn net_earlier_trades(&self, call: &FundingCall) -> Result<NetTotals, BooksError> {
         let joined = self.net_listed_trades(call, call.retried.iter(), false)?;
         let Some(carried) = &call.carried else { return Ok(joined) };
         if self.frozen.iter().any(|batch| batch.call.carried.is_some()) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_member::Books;
+use kairn_books::Books;
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 
 use crate::{

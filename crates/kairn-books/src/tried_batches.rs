@@ -12,7 +12,7 @@ use super::{
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct TriedBatch {
+pub(crate) struct TriedBatch {
     pub cover: Arc<BatchCover>,
     /// Whether `cover` did not pay for the net of the trades that rolled for the member's cover.
     pub has_shortfall: bool,
@@ -40,7 +40,7 @@ impl TriedBatch {
 impl Books {
     /// Updates `tried_batches` for the settled batch of `cover`, before that becomes `last_cover` and the
     /// checkpoint takes its shortfalls.
-    pub(super) fn update_tried_batches(&mut self, cover: &Arc<BatchCover>) {
+    pub(crate) fn update_tried_batches(&mut self, cover: &Arc<BatchCover>) {
         let has_shortfall = !self.checkpoint.shortfalls.is_empty();
         let (backlog, batches) =
             (&self.checkpoint.backlog, &mut self.checkpoint.extension.tried_batches);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::POLICY_HOLD_KEY;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct FinishedRequest {
+pub struct FinishedRequest {
     pub key: RequestKey,
     pub result: Result<Receipt, Rejection>,
 }
@@ -22,7 +22,7 @@ impl FinishedRequest {
     }
 }
 
-pub(crate) fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
+pub fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
     match outcome {
         Outcome::Applied(receipt) => Some(Ok(receipt.clone())),
         Outcome::Rejected(rejection) => Some(Err(rejection.clone())),
@@ -32,7 +32,7 @@ pub(crate) fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejec
 
 /// The first request with each key, and its log index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct EarlyRequests(Arc<BTreeMap<Digest, (LogIndex, FinishedRequest)>>);
+pub(crate) struct EarlyRequests(Arc<BTreeMap<Digest, (LogIndex, FinishedRequest)>>);
 
 impl EarlyRequests {
     pub fn find_request(&self, key: RequestKey) -> Option<&FinishedRequest> {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 /// The running net of a set of trades. It is updated as trades arrive, so that answering a funding
 /// call costs O(assets), not O(trades).
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Net {
+pub struct Net {
     trade_count: u64,
     cash: i128,
     gross_payments: u128,
@@ -51,7 +51,7 @@ impl Net {
 
 /// The result of a [`Net`].
 #[derive(Clone, Debug, Default)]
-pub(crate) struct NetTotals {
+pub struct NetTotals {
     pub trade_count: u64,
     pub gross_payments: u128,
     pub positions: Vec<Position>,

@@ -14,14 +14,14 @@ use super::{
 
 /// The most batches that follow a trade's own before one can carry it. A batch that is in flight with
 /// the trade's may carry the backlog, and the next one to do so freezes after that has settled.
-pub(super) const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
+pub(crate) const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
 
 /// The further cover that each asset needs, and why.
-pub(super) type Shortfalls = (Vec<(AssetId, u128)>, Option<ShortageReasons>);
+pub(crate) type Shortfalls = (Vec<(AssetId, u128)>, Option<ShortageReasons>);
 
 /// Why the member lacked cover in the last batch that had its rolled trades.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ShortageReasons {
+pub(crate) struct ShortageReasons {
     cash: RollReason,
     securities: RollReason,
 }
@@ -39,7 +39,7 @@ impl ShortageReasons {
 }
 
 /// Returns what `authorisation` lets a batch debit.
-pub(super) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: AssetId) -> u64 {
+pub(crate) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: AssetId) -> u64 {
     let Some(BatchAuthorisation { cash_cap, delivery_caps, .. }) = authorisation else { return 0 };
     match delivery_caps.binary_search_by_key(&asset, |cap| cap.asset) {
         _ if asset == AssetId::CASH => *cash_cap,
@@ -51,7 +51,7 @@ pub(super) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: A
 
 /// The member's cover at the close of funding of a settled batch.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct BatchCover {
+pub(crate) struct BatchCover {
     pub batch_id: BatchId,
     pub date: TradeDate,
     /// Whether the batch had the trades that rolled before it. Only a batch that overlapped the previous
@@ -165,17 +165,17 @@ impl BatchCover {
     }
 }
 
-pub(super) fn is_shortage(reason: RollReason) -> bool {
+pub(crate) fn is_shortage(reason: RollReason) -> bool {
     reason.is_own_shortage() || reason.is_counterparty_shortage()
 }
 
-pub(super) fn is_own_shortage(reason: Option<RollReason>) -> bool {
+pub(crate) fn is_own_shortage(reason: Option<RollReason>) -> bool {
     reason.is_some_and(RollReason::is_own_shortage)
 }
 
 /// The trades that a funding call starts or stops carrying, in ascending order.
 #[derive(Default)]
-pub(super) struct CarryChanges {
+pub(crate) struct CarryChanges {
     joined: Vec<TradeNumber>,
     withdrawn: Vec<TradeNumber>,
 }
@@ -206,7 +206,7 @@ impl CarryChanges {
 impl Books {
     /// Rebuilds the cover of the checkpoint's batch, when the stream repeats its close of funding. That
     /// batch had the backlog, unless the checkpoint stores a cover.
-    pub(super) fn restore_cover(&mut self, batch_id: BatchId) {
+    pub(crate) fn restore_cover(&mut self, batch_id: BatchId) {
         if self.checkpoint.extension.last_cover.is_some() {
             return;
         }
@@ -221,7 +221,7 @@ impl Books {
     }
 
     /// Returns the net of the carried trades that wait for the member's cover after a batch.
-    pub(super) fn net_carried_uncovered(
+    pub(crate) fn net_carried_uncovered(
         &self,
         changes: &CarryChanges,
         outcomes: &Outcomes,
@@ -254,7 +254,7 @@ impl Books {
 
     /// Returns the net of the trades that rolled for the member's cover too recently to be carried.
     /// `account` is at the close of funding of `batch`.
-    pub(super) fn net_uncarried_uncovered(
+    pub(crate) fn net_uncarried_uncovered(
         &self,
         batch: &FrozenBatch,
         changes: &CarryChanges,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_member::{Books, Observer, SettledBatch, TradeOutcome};
+use kairn_books::{Books, Observer, SettledBatch, TradeOutcome};
 use kairn_protocol::*;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};

@@ -14,7 +14,7 @@ pub enum TradeOutcome {
 }
 
 impl TradeOutcome {
-    pub(super) fn get_roll_reason(self) -> Option<RollReason> {
+    pub(crate) fn get_roll_reason(self) -> Option<RollReason> {
         match self {
             Self::Rolled(reason) => Some(reason),
             Self::Settled | Self::Cancelled => None,
@@ -40,9 +40,9 @@ impl SettledBatch<'_> {
 /// The trades of a settled batch. A clone copies none, so an observer can read them later.
 #[derive(Clone)]
 pub struct BatchTrades {
-    pub(super) backlog_rows: BTreeMap<BatchId, Arc<Rows>>,
-    pub(super) new_rows: Arc<Rows>,
-    pub(super) outcomes: Arc<Outcomes>,
+    pub(crate) backlog_rows: BTreeMap<BatchId, Arc<Rows>>,
+    pub(crate) new_rows: Arc<Rows>,
+    pub(crate) outcomes: Arc<Outcomes>,
 }
 
 impl BatchTrades {
@@ -64,8 +64,8 @@ impl BatchTrades {
 /// The outcomes of a batch's trades, by table index. New trades that settled are not listed, so
 /// that the work is proportional to the exceptions.
 #[derive(Default)]
-pub(super) struct Outcomes {
+pub(crate) struct Outcomes {
     /// The retried and cancelled trades, with the batch that acknowledged each.
-    pub(super) earlier: Vec<(BatchId, usize, TradeOutcome)>,
-    pub(super) new_rolled: Vec<(usize, RollReason)>,
+    pub(crate) earlier: Vec<(BatchId, usize, TradeOutcome)>,
+    pub(crate) new_rolled: Vec<(usize, RollReason)>,
 }

@@ -1,13 +1,13 @@
 //! Times the books of a dealer on one core, on a generated stream with valid certificates.
 //!
-//! `cargo run --release -p kairn-member --example books_benchmark -- [TRADES_PER_BATCH]`
+//! `cargo run --release -p kairn-books --example books_benchmark -- [TRADES_PER_BATCH]`
 //!
 //! The dealer sells in every trade. Batches 1 and 2 settle whole; the later ones roll whole, and
 //! are carried.
 
 use std::{collections::BTreeMap, time::Instant};
 
-use kairn_member::{Books, BooksUpdate};
+use kairn_books::{Books, BooksUpdate};
 use kairn_protocol::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -10,7 +10,7 @@ use super::BooksError;
 /// Verifying a statement copies the account, and reads and replaces much of it in order of asset.
 /// An array does each of those in one pass.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Amounts(Vec<AssetAmount>);
+pub struct Amounts(Vec<AssetAmount>);
 
 impl Amounts {
     pub fn get(&self, asset: AssetId) -> u64 {

@@ -12,7 +12,7 @@ use super::{
 use crate::Observer;
 
 impl Books {
-    pub(super) fn settle_batch(
+    pub(crate) fn settle_batch(
         &mut self,
         log_index: LogIndex,
         certified: CertifiedStatement,

@@ -1,6 +1,6 @@
 //! Mutated events and checkpoints of rules 4. No bytes may cause a panic or a large allocation.
 
-use kairn_member::{Books, BooksUpdate, Checkpoint};
+use kairn_books::{Books, BooksUpdate, Checkpoint};
 use kairn_protocol::*;
 use kairn_replica::testing::{get_fuzz_seed_count, mutate_bytes};
 use rand::{RngExt, SeedableRng};

@@ -1,7 +1,7 @@
 //! A ledger with a few members, which keeps each member's stream.
 
+use kairn_books::{Books, BooksError, BooksUpdate, Observer};
 use kairn_ledger::{Ledger, SettlementOptions};
-use kairn_member::{Books, BooksError, BooksUpdate, Observer};
 use kairn_protocol::*;
 
 pub const MEMBER_COUNT: u16 = 4;

@@ -21,58 +21,58 @@ use crate::signers::SignerHistory;
 /// The verified part of the books.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
-    pub(crate) member: MemberId,
+    pub member: MemberId,
     /// The log index of the freeze of `settled_batch`.
-    pub(crate) cursor: LogIndex,
+    pub cursor: LogIndex,
     /// The last verified batch, or 0 before the member's first statement.
-    pub(crate) settled_batch: BatchId,
-    pub(crate) settled_digest: Digest,
+    pub settled_batch: BatchId,
+    pub settled_digest: Digest,
     pub signers: SignerHistory,
     /// The date of the close of `settled_batch`.
     pub date: TradeDate,
-    pub(crate) backlog: Backlog,
+    pub backlog: Backlog,
     /// Unused. It keeps the position of a field of format 1.
     reserved: u64,
-    pub(super) shortfalls: Vec<(AssetId, u128)>,
-    pub(super) account: Account,
-    pub(crate) extension: CheckpointExtension,
+    pub(crate) shortfalls: Vec<(AssetId, u128)>,
+    pub(crate) account: Account,
+    pub extension: CheckpointExtension,
 }
 
 /// The fields that format 2 added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CheckpointExtension {
     /// An outbox that ends before this index is an older copy than the checkpoint.
-    pub(crate) outbox_end_index: u64,
+    pub outbox_end_index: u64,
     /// The sum of the net cash debits, by the date of each batch's close.
-    pub(super) cash_paid: BTreeMap<TradeDate, u64>,
+    pub(crate) cash_paid: BTreeMap<TradeDate, u64>,
     /// The epoch in which the stream through `cursor` was read. Rules before 4 certify none.
-    pub(super) history_epoch: Option<HistoryEpochId>,
+    pub(crate) history_epoch: Option<HistoryEpochId>,
     /// It includes the requests of the tail.
-    pub(super) early_requests: EarlyRequests,
+    pub(crate) early_requests: EarlyRequests,
     /// The state of a trade before each change that an event of the tail made, in log order.
-    pub(super) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
+    pub(crate) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
     /// The date and first batch of the first opening with `backlog`, if no statement has changed it since.
-    pub(super) backlog_source: Option<(TradeDate, BatchId)>,
+    pub(crate) backlog_source: Option<(TradeDate, BatchId)>,
     /// Present only from rules 4.
-    pub(super) shortage_reasons: Option<ShortageReasons>,
+    pub(crate) shortage_reasons: Option<ShortageReasons>,
     /// The cover of the last informative batch, if `settled_batch` lacked the backlog or `tried_batches` has
     /// an item. Otherwise the stream rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
     #[serde(
         deserialize_with = "kairn_protocol::read_optional_end",
         skip_serializing_if = "Option::is_none"
     )]
-    pub(super) last_cover: Option<Arc<BatchCover>>,
+    pub(crate) last_cover: Option<Arc<BatchCover>>,
     /// The last batch with the backlog, unless `last_cover` is its cover, and the recent batches without the
     /// backlog whose rolled trades no batch carries yet. Empty before rules 4.
     #[serde(
         deserialize_with = "kairn_protocol::read_optional_end",
         skip_serializing_if = "Vec::is_empty"
     )]
-    pub(super) tried_batches: Vec<TriedBatch>,
+    pub(crate) tried_batches: Vec<TriedBatch>,
 }
 
 impl Checkpoint {
-    pub(super) fn new(genesis: &Genesis, member: MemberId) -> Self {
+    pub(crate) fn new(genesis: &Genesis, member: MemberId) -> Self {
         Self {
             member,
             cursor: 0,
@@ -88,12 +88,12 @@ impl Checkpoint {
         }
     }
 
-    pub(crate) fn history_epoch(&self) -> Option<HistoryEpochId> {
+    pub fn history_epoch(&self) -> Option<HistoryEpochId> {
         self.extension.history_epoch
     }
 
     /// Removes the effects of the events after `cursor`.
-    pub(super) fn undo_tail(&mut self) {
+    pub(crate) fn undo_tail(&mut self) {
         self.extension.early_requests.remove_after(self.cursor);
         for (_, number, state) in self.extension.match_undo_log.drain(..).rev() {
             if let Some(table) = self.backlog.get_table_mut(number.batch_id())

@@ -22,11 +22,13 @@ mod error;
 mod events;
 mod matching;
 mod net;
+mod observer;
 mod outcomes;
 mod requests;
 mod rolled_trades;
 mod settlement;
 mod shortfalls;
+mod signers;
 mod trade_table;
 mod tried_batches;
 mod verification;
@@ -34,24 +36,26 @@ mod views;
 
 use std::{collections::VecDeque, sync::Arc};
 
-pub(crate) use account::chain_movements;
+pub use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
-pub(crate) use amounts::Amounts;
-pub(crate) use backlog::Backlog;
-pub(crate) use carried_record::CarriedRecord;
+pub use amounts::Amounts;
+pub use backlog::Backlog;
+pub use carried_record::CarriedRecord;
 pub use checkpoint::Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, RecordedCommand, RequestKey, Rules, TradeDate, TradeNumber,
+    AssetAmount, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall,
+    Genesis, LogIndex, MemberId, RecordedCommand, RequestKey, Rules, TradeDate, TradeNumber,
 };
 pub use net::add_positions;
+pub use observer::Observer;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
-pub(crate) use requests::{FinishedRequest, to_final_result};
+pub use requests::{FinishedRequest, to_final_result};
 pub use rolled_trades::{CurrentShortfalls, NetworkConditions, RolledTrades, RolledTradesVersion};
 use serde::{Deserialize, Serialize};
-pub use trade_table::{BookedTrade, PendingTrade};
-pub(crate) use verification::sum_transfers;
+pub use signers::SignerHistory;
+pub use trade_table::{BookedTrade, PendingTrade, Rows};
+pub use verification::sum_transfers;
 pub use views::CallState;
 
 use self::{
@@ -121,17 +125,16 @@ pub struct Books {
 /// What some pages of events changed, for the node's other tasks.
 #[derive(Debug, Default)]
 pub struct BooksUpdate {
-    pub(crate) recorded: Vec<RecordedCommand>,
-    pub(crate) statements: Vec<StatementRecord>,
-    pub(crate) days: Vec<DayOpening>,
+    pub recorded: Vec<RecordedCommand>,
+    pub statements: Vec<StatementRecord>,
+    pub days: Vec<DayOpening>,
     /// Whether the rules, the history epoch or the member's node epoch changed.
-    pub(crate) has_epoch_changed: bool,
-    pub(crate) has_funding_changed: bool,
+    pub has_epoch_changed: bool,
+    pub has_funding_changed: bool,
 }
 
 /// Follows the funding policy's `Hold` commands in their payload. No idempotency key has this digest.
-pub(crate) const POLICY_HOLD_KEY: RequestKey =
-    RequestKey { key: Digest::ZERO, request: Digest::ZERO };
+pub const POLICY_HOLD_KEY: RequestKey = RequestKey { key: Digest::ZERO, request: Digest::ZERO };
 
 /// A verified statement, with the movements since the previous one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,10 +144,27 @@ pub struct StatementRecord {
     pub movements: Vec<Movement>,
     /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub(crate) trades: Option<Arc<trade_table::Rows>>,
+    pub trades: Option<Arc<trade_table::Rows>>,
     /// Present if the batch carried a trade of the member.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub(crate) carried: Option<CarriedRecord>,
+    pub carried: Option<CarriedRecord>,
+}
+
+impl StatementRecord {
+    pub fn batch_id(&self) -> BatchId {
+        self.certified.certificate.result.batch_id
+    }
+
+    pub fn estimate_size(&self) -> usize {
+        const CERTIFICATE_BYTES: usize = 1024;
+        let amount_count: usize = self.movements.iter().map(|it| it.amounts.len() + 2).sum();
+        let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
+        CERTIFICATE_BYTES
+            + trade_bytes
+            + self.carried.as_ref().map_or(0, |carried| size_of_val(&*carried.positions))
+            + self.certified.statement.len()
+            + amount_count * size_of::<AssetAmount>()
+    }
 }
 
 /// The books before `first_batch`, whose `date` differs from that of the batch before it.
@@ -152,8 +172,8 @@ pub struct StatementRecord {
 pub struct DayOpening {
     pub date: TradeDate,
     pub first_batch: BatchId,
-    pub(crate) balances: Amounts,
-    pub(crate) backlog: Backlog,
+    pub balances: Amounts,
+    pub backlog: Backlog,
     /// The date and first batch of an earlier opening with the same large backlog, which is then not stored again.
     #[serde(skip)]
     pub backlog_source: Option<(TradeDate, BatchId)>,

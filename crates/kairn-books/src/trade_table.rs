@@ -17,7 +17,7 @@ pub struct BookedTrade {
 
 impl BookedTrade {
     #[inline]
-    pub(crate) fn add_to_hasher(&self, hasher: &mut BlockHasher) {
+    pub fn add_to_hasher(&self, hasher: &mut BlockHasher) {
         hasher.add_trade(self.number, self.trade_date, &self.trade_id, &self.terms);
     }
 }
@@ -36,7 +36,7 @@ pub struct PendingTrade {
 
 /// Format 1 stored a boolean, which has the encoding of the first two variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum MatchState {
+pub enum MatchState {
     NoRecord,
     OwnRecord,
     Unmatched,
@@ -64,7 +64,7 @@ struct Row {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Rows {
+pub struct Rows {
     rows: Vec<Row>,
     #[serde(with = "serde_bytes")]
     trade_ids: Vec<u8>,
@@ -122,7 +122,7 @@ impl RowState {
 
 /// Clones share the rows, so a change of a table that a checkpoint shares copies three bytes per trade.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TradeTable {
+pub struct TradeTable {
     rows: Arc<Rows>,
     states: Vec<RowState>,
     pending_count: usize,

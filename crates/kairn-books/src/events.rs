@@ -144,7 +144,7 @@ impl Books {
         Ok(())
     }
 
-    pub(super) fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
+    pub(crate) fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
         self.account.apply_change(&change)?;
         self.collecting.changes.push(change);
         Ok(())

@@ -1,7 +1,7 @@
 //! Random histories with the activation of rules 4 and its commands, some of them mutated. The books
 //! must accept every honest stream, wherever they restart.
 
-use kairn_member::Books;
+use kairn_books::Books;
 use kairn_protocol::*;
 use kairn_replica::testing::{get_fuzz_seed_count, mutate_bytes};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};

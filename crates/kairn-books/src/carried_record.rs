@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::add_positions;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CarriedRecord {
+pub struct CarriedRecord {
     /// An earlier batch of the same date, to whose net `positions` add.
     pub base: Option<BatchId>,
     pub positions: Vec<Position>,
@@ -15,7 +15,7 @@ pub(crate) struct CarriedRecord {
 /// Stores differences from the last whole net, until together they exceed its size. An unchanged net
 /// thus takes no space.
 #[derive(Debug, Default)]
-pub(super) struct CarriedRecorder {
+pub(crate) struct CarriedRecorder {
     base: Option<(TradeDate, BatchId)>,
     base_positions: Vec<Position>,
     difference_count: usize,

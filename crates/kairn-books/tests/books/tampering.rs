@@ -1,6 +1,6 @@
 //! The books refuse each kind of wrong stream, book nothing, and recover from an honest one.
 
-use kairn_member::{Books, BooksError};
+use kairn_books::{Books, BooksError};
 use kairn_protocol::*;
 
 use crate::network::{Network, Stream, derive_key, read_stream};

@@ -56,30 +56,30 @@ impl Books {
         self.account.is_funding_enabled
     }
 
-    pub(crate) fn switch_sequence(&self) -> u64 {
+    pub fn switch_sequence(&self) -> u64 {
         self.account.extension.switch_sequence
     }
 
     /// Returns the last unsettled batch that a stop of funding comes too late for.
-    pub(crate) fn find_last_automatic_batch(&self) -> Option<BatchId> {
+    pub fn find_last_automatic_batch(&self) -> Option<BatchId> {
         let is_automatic = |batch_id| self.account.extension.automatic_batches.contains(&batch_id);
         let mut calls = self.list_calls().into_iter().filter(|it| it.authorised_cash.is_some());
         calls.rfind(|it| !it.is_open || is_automatic(it.call.batch_id)).map(|it| it.call.batch_id)
     }
 
     /// Returns whether the ledger enforces request keys at [`Self::cursor`].
-    pub(crate) fn has_ledger_request_keys(&self) -> bool {
+    pub fn has_ledger_request_keys(&self) -> bool {
         self.account.extension.has_ledger_request_keys
     }
 
     /// Returns the first request with the idempotency key of `key` from before rules 4.
-    pub(crate) fn find_early_request(&self, key: RequestKey) -> Option<&FinishedRequest> {
+    pub fn find_early_request(&self, key: RequestKey) -> Option<&FinishedRequest> {
         self.checkpoint.extension.early_requests.find_request(key)
     }
 
     /// Returns the checkpoint that a node of `history_epoch` stores. A batch that closed
     /// between a fork and its `BeginEpoch` has a certificate of the previous epoch.
-    pub(crate) fn copy_checkpoint(&self, history_epoch: HistoryEpochId) -> super::Checkpoint {
+    pub fn copy_checkpoint(&self, history_epoch: HistoryEpochId) -> super::Checkpoint {
         let mut checkpoint = self.checkpoint.clone();
         if let Some(epoch) = &mut checkpoint.extension.history_epoch {
             *epoch = history_epoch;
@@ -177,7 +177,7 @@ impl Books {
         (worst_case_cash + increases.sum::<u128>()).min(state.gross_cash)
     }
 
-    pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
+    pub(crate) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
         self.checkpoint.backlog.iter_tables().chain(frozen).chain([&self.collecting.trades])
     }
