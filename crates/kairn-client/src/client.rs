@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub principal: OnceLock<Principal>,
     /// The next sequence of [`Client::execute`], once the ledger has been asked.
     pub next_sequence: tokio::sync::Mutex<Option<u64>>,
+    /// Held while [`Client::execute`] has a command of a member's ordered stream in flight.
+    pub stream_lock: tokio::sync::Mutex<()>,
     pub submitter: OnceLock<SubmitterHandle>,
     _topology_poller: AbortOnDropHandle<()>,
 }
@@ -64,6 +66,7 @@ impl Client {
             servers,
             principal: OnceLock::new(),
             next_sequence: Default::default(),
+            stream_lock: Default::default(),
             submitter: OnceLock::new(),
             _topology_poller: AbortOnDropHandle::new(poller),
         };

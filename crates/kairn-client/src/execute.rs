@@ -9,8 +9,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_protocol::{
-    Capability, Command, NetworkView, Outcome, Principal, Receipt, Rejection, Rules, SignedCommand,
-    limits,
+    Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt, Rejection, Rules,
+    SignedCommand, limits,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -65,7 +65,8 @@ impl Client {
     /// Signs `command` with a free sequence, and waits until it is applied. It applies at most once.
     ///
     /// Concurrent calls are pipelined, and other processes may use the same key. For the operator, an
-    /// issuer or a recovery key, it implies [`Self::bind_to_current_state`].
+    /// issuer or a recovery key, it implies [`Self::bind_to_current_state`]. From rules 6, a member's calls
+    /// run in turn, and can share their outcome with an equal call of another process.
     pub async fn execute(&self, command: &Command) -> Result<Receipt, ClientError> {
         match self.get_principal().await? {
             signer if is_ordered_signer(signer) => {
@@ -74,7 +75,33 @@ impl Client {
             Principal::Issuer(_) => {
                 self.bind_unless_bound().await?.execute_unordered(command).await
             }
+            Principal::Member(_) if self.has_ordered_streams().await? => {
+                self.execute_in_stream(command).await
+            }
             _ => self.execute_unordered(command).await,
+        }
+    }
+
+    /// Returns whether the client signs for a member, and the network has rules 6.
+    async fn has_ordered_streams(&self) -> Result<bool, ClientError> {
+        Ok(matches!(self.get_principal().await?, Principal::Member(_))
+            && Rules::new(self.get_network().await?.rules_version).has(Capability::OrderedStreams))
+    }
+
+    /// Takes the next sequence of the command's stream, which admits no gap. One call runs at a time.
+    async fn execute_in_stream(&self, command: &Command) -> Result<Receipt, ClientError> {
+        let _stream = self.shared.stream_lock.lock().await;
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let sequence = match command {
+                Command::SubmitRows(_) => self.get_trade_sequence().await?,
+                _ => self.get_identity().await?.next_sequence,
+            };
+            let result = self.execute_with_sequence(command, sequence).await;
+            if !is_collision(&result) || attempt_count == MAX_ATTEMPTS {
+                return result;
+            }
         }
     }
 
@@ -130,7 +157,9 @@ impl Client {
             (cached, Some(Principal::Member(_))) | (cached @ None, _) => {
                 let free = self.get_identity().await?.next_sequence;
                 let cached = cached.filter(|sequence| *sequence >= free);
-                cached.unwrap_or_else(|| free + self.draw_sequence_gap())
+                let is_ordered = self.has_ordered_streams().await?;
+                cached
+                    .unwrap_or_else(|| free + if is_ordered { 0 } else { self.draw_sequence_gap() })
             }
             (Some(sequence), _) => sequence,
         };
@@ -172,7 +201,12 @@ impl Client {
         let history_epoch = network
             .filter(|network| Rules::new(network.rules_version).has(capability))
             .and_then(|network| Some(network.epochs.last()?.id));
-        let payload = SignedCommand::encode_payload_in_epoch(command, None, history_epoch);
+        let payload = if self.has_ordered_streams().await? {
+            let fields = CommandFields { history_epoch, ..CommandFields::default() };
+            SignedCommand::encode_tagged_payload(command, &fields)
+        } else {
+            SignedCommand::encode_payload_in_epoch(command, None, history_epoch)
+        };
         let signed =
             SignedCommand::sign_payload(self.network_id(), signer, sequence, payload, self.key());
         self.write_observer.record_send();

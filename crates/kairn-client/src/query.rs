@@ -82,6 +82,11 @@ impl Client {
         Ok(send_typed_query!(self, Node { member }))
     }
 
+    /// From rules 6: returns the next sequence of the member's trade stream. Linearizable.
+    pub async fn get_trade_sequence(&self) -> Result<u64, ClientError> {
+        Ok(send_typed_query!(self, TradeSequence))
+    }
+
     /// Returns the client's first command with this [`kairn_protocol::RequestKey::key`]. Linearizable.
     pub async fn get_request(&self, key: Digest) -> Result<Option<RequestView>, ClientError> {
         Ok(send_typed_query!(self, Request { key }))

@@ -21,7 +21,7 @@ pub use bundle::{BundledCommand, Endorsement, decode_bundle, decode_entry};
 pub use forward::{BundleSink, RESEND_TIMEOUT, forward_commands};
 pub use intake::{
     Intake, IntakeConditions, OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, Reply,
-    ReplySummary, WaiterKey,
+    ReplySummary, RowCounts, WaiterKey,
 };
 pub use reply_metrics::ReplyMetrics;
 #[cfg(feature = "misbehavior")]

@@ -44,6 +44,15 @@ impl AdmittedEntry {
             .map(|it| it.counterparty)
     }
 
+    /// Returns the signer of each command that consumed its sequence or repeated one. Other entries have none.
+    pub fn iter_signers(&self) -> impl Iterator<Item = Principal> {
+        self.get_commands().iter().map(|command| command.signed.signer)
+    }
+
+    pub fn is_freeze(&self) -> bool {
+        matches!(self.0, AdmittedBody::Freeze(_))
+    }
+
     fn get_commands(&self) -> &[AdmittedCommand] {
         match &self.0 {
             AdmittedBody::Commands(commands) => commands,

@@ -70,6 +70,12 @@ pub struct FinalTotals {
     pub(crate) totals: Vec<Vec<PairTotal>>,
 }
 
+impl FinalTotals {
+    pub fn batch_id(&self) -> BatchId {
+        self.batch_id
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PairTotal {
     pub trade_count: u64,

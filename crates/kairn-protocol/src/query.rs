@@ -69,6 +69,8 @@ pub enum Query {
     /// The counters of the answering replica and of each gateway between two Unix times, for the
     /// operator and auditors. It answers even without a majority.
     Usage { start_ms: u64, end_ms: u64 },
+    /// From rules 6: the next sequence of the calling member's trade stream. Linearizable.
+    TradeSequence,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -106,6 +108,7 @@ pub enum Answer {
     ReportVerifications,
     ScheduleSlip(ScheduleSlip),
     Usage(Vec<NodeUsage>),
+    TradeSequence(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

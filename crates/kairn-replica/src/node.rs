@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 use kairn_consensus::Consensus;
 use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
-use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
+use kairn_ledger::{Admission, Directory, FinalTotals, Settlement, SettlementOptions};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
     Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey, TradeDate,
@@ -62,6 +62,8 @@ pub(crate) struct Node {
 
     pub admission_progress: watch::Sender<AdmissionProgress>,
     pub settlement_progress: watch::Sender<SettlementProgress>,
+    /// See [`Settlement::get_final_totals`]. `Admission` waits for them at each `Settle`.
+    pub final_totals: watch::Sender<Option<Arc<FinalTotals>>>,
     /// Changes only when a batch changes phase.
     pub pipeline: watch::Sender<PipelineView>,
     /// Those of the last batch that was open for funding.
@@ -91,6 +93,7 @@ pub(crate) struct AdmissionProgress {
     pub history_epoch: HistoryEpochId,
     /// `None` before rules 5, which lack `ReportDate`.
     pub ledger_date: Option<TradeDate>,
+    pub has_ordered_streams: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -219,6 +219,7 @@ pub(crate) async fn run_replica_with_console(
         attestations: Default::default(),
         intake: Default::default(),
         proposals: Default::default(),
+        final_totals: Default::default(),
         broadcast,
         relay,
         metrics: Default::default(),

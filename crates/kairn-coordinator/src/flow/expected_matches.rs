@@ -1,6 +1,6 @@
 //! Tells a member's matches from its other repeated trades, which get the same answer.
 
-use kairn_protocol::{MemberId, TradeAck, TradeAcks};
+use kairn_protocol::MemberId;
 
 /// A cancelled trade is never matched, so without this bound a member could save up for a long flood.
 const MAX_COUNT: u32 = 4_000_000;
@@ -25,11 +25,10 @@ impl ExpectedMatches {
         });
     }
 
-    /// Returns how many of the duplicates in `acks`, an answer to `member`, count as matches.
-    pub fn take_matches(&mut self, member: MemberId, acks: &TradeAcks) -> u32 {
+    /// Returns how many of the duplicates in an answer to `member` count as matches.
+    pub fn take_matches(&mut self, member: MemberId, duplicate_count: u32) -> u32 {
         let Some(expected_count) = self.counts.get_mut(member.to_index()) else { return 0 };
-        let duplicates = acks.exceptions.iter().filter(|it| matches!(it.1, TradeAck::Duplicate(_)));
-        let match_count = (*expected_count).min(duplicates.count() as u32);
+        let match_count = duplicate_count.min(*expected_count);
         *expected_count -= match_count;
         match_count
     }
@@ -37,17 +36,13 @@ impl ExpectedMatches {
 
 #[cfg(test)]
 mod tests {
-    use kairn_protocol::TradeNumber;
-
     use super::*;
 
     #[test]
     fn duplicates_count_as_matches_only_up_to_the_trades_against_their_member() {
         let mut expected = ExpectedMatches::default();
         expected.add_trades([1, 1, 1, 0].map(MemberId).into_iter());
-        let exceptions = [0, 2].map(|row| (row, TradeAck::Duplicate(TradeNumber(1)))).to_vec();
-        let acks = TradeAcks { first_number: TradeNumber(9), row_count: 3, exceptions };
-        let counts = [2, 1, 1, 1].map(|id| expected.take_matches(MemberId(id), &acks));
+        let counts = [2, 1, 1, 1].map(|id| expected.take_matches(MemberId(id), 2));
         assert_eq!(counts, [0, 2, 1, 0]);
     }
 }

@@ -64,7 +64,7 @@ impl<T> FairQueue<T> {
         self.byte_count
     }
 
-    pub fn iter_items(&self, lane_id: LaneId) -> impl Iterator<Item = &T> {
+    pub fn iter_items(&self, lane_id: LaneId) -> impl DoubleEndedIterator<Item = &T> {
         self.lanes.get(&lane_id).into_iter().flat_map(|lane| &lane.items).map(|(item, _)| item)
     }
 
@@ -110,47 +110,42 @@ impl<T> FairQueue<T> {
 
     /// Returns the latest virtual time of any lane of `signer`.
     fn find_signer_time(&self, signer: Principal) -> u64 {
-        let lanes = self.lanes.range((signer, None)..).take_while(|(id, _)| id.0 == signer);
-        lanes.map(|(_, lane)| lane.virtual_time).max().unwrap_or(0)
+        self.iter_signer_lanes(signer).map(|lane| lane.virtual_time).max().unwrap_or(0)
     }
 
-    /// Appends the next items to `items` until they have `target_bytes`, and returns their bytes.
-    pub fn take_items(&mut self, target_bytes: u64, items: &mut Vec<T>) -> u64 {
-        self.take_items_through(u64::MAX, target_bytes, items)
+    pub fn has_items(&self, signer: Principal) -> bool {
+        self.iter_signer_lanes(signer).any(|lane| !lane.items.is_empty())
     }
 
-    /// Like [`Self::take_items`], for the light items alone.
-    pub fn take_light_items(&mut self, target_bytes: u64, items: &mut Vec<T>) -> u64 {
-        self.take_items_through(self.virtual_time, target_bytes, items)
+    fn iter_signer_lanes(&self, signer: Principal) -> impl Iterator<Item = &Lane<T>> {
+        let lanes = self.lanes.range((signer, None)..);
+        lanes.take_while(move |(id, _)| id.0 == signer).map(|(_, lane)| lane)
     }
 
-    fn take_items_through(&mut self, max_time: u64, target_bytes: u64, items: &mut Vec<T>) -> u64 {
-        let mut taken_bytes = 0;
-        while taken_bytes < target_bytes
-            && let Some(&(end_time, lane_id)) = self.ends.first().filter(|it| it.0 <= max_time)
-        {
-            self.ends.pop_first();
-            let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
-            let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
-            self.virtual_time = self.virtual_time.max(lane.virtual_time);
-            let refund = lane.refunded_bytes.min(byte_count);
-            lane.refunded_bytes -= refund;
-            lane.virtual_time = end_time - refund;
-            if lane.byte_count > self.max_saved_bytes / SURCHARGE_THRESHOLD_DIVISOR {
-                lane.virtual_time += (byte_count - refund) / SURCHARGE_DIVISOR;
-            }
-            lane.byte_count -= byte_count;
-            if let Some((_, next_bytes)) = lane.items.front() {
-                self.ends.insert((lane.virtual_time + next_bytes, lane_id));
-            }
-            taken_bytes += byte_count;
-            items.push(item);
+    /// Removes the next item, and returns it with its lane and its bytes.
+    pub fn pop_item(&mut self, is_light_only: bool) -> Option<(LaneId, T, u64)> {
+        let is_allowed =
+            |(end_time, _): &&(u64, _)| !is_light_only || *end_time <= self.virtual_time;
+        let (end_time, lane_id) = *self.ends.first().filter(is_allowed)?;
+        self.ends.pop_first();
+        let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
+        let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
+        self.virtual_time = self.virtual_time.max(lane.virtual_time);
+        let refund = lane.refunded_bytes.min(byte_count);
+        lane.refunded_bytes -= refund;
+        lane.virtual_time = end_time - refund;
+        if lane.byte_count > self.max_saved_bytes / SURCHARGE_THRESHOLD_DIVISOR {
+            lane.virtual_time += (byte_count - refund) / SURCHARGE_DIVISOR;
         }
-        self.byte_count -= taken_bytes;
+        lane.byte_count -= byte_count;
+        if let Some((_, next_bytes)) = lane.items.front() {
+            self.ends.insert((lane.virtual_time + next_bytes, lane_id));
+        }
+        self.byte_count -= byte_count;
         if self.byte_count == 0 {
             self.idle_time = self.virtual_time;
         }
-        taken_bytes
+        Some((lane_id, item, byte_count))
     }
 
     fn shorten_longest_lane(&mut self) {
@@ -178,9 +173,18 @@ mod tests {
     }
 
     fn take_items(queue: &mut FairQueue<u16>, target_bytes: u64) -> Vec<u16> {
-        let mut items = Vec::new();
-        queue.take_items(target_bytes, &mut items);
-        items
+        let mut taken_bytes = 0;
+        let pop_item = || {
+            let (_, item, byte_count) =
+                (taken_bytes < target_bytes).then(|| queue.pop_item(false))??;
+            taken_bytes += byte_count;
+            Some(item)
+        };
+        std::iter::from_fn(pop_item).collect()
+    }
+
+    fn take_light_items(queue: &mut FairQueue<u16>) -> Vec<u16> {
+        std::iter::from_fn(|| queue.pop_item(true).map(|(_, item, _)| item)).collect()
     }
 
     #[test]
@@ -225,10 +229,8 @@ mod tests {
         push_items(&mut queue, 0, 50, 100_000);
         take_items(&mut queue, 3_000_000);
         let mut take_light_items = |member, item_count| {
-            let mut items = Vec::new();
             push_items(&mut queue, member, item_count, 100_000);
-            queue.take_light_items(u64::MAX, &mut items);
-            items
+            take_light_items(&mut queue)
         };
         assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
         let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
@@ -255,7 +257,7 @@ mod tests {
         let mut light_items = Vec::new();
         for gateway in (1..=4).cycle().take(400) {
             queue.push(get_lane_id(gateway), 1, 10_000);
-            queue.take_light_items(u64::MAX, &mut light_items);
+            light_items.extend(take_light_items(&mut queue));
         }
         assert_eq!(light_items.len(), 100);
         take_items(&mut queue, 1_000_000);

@@ -1,12 +1,13 @@
 //! The leader's side of flow control. `journal/flow-control.md` has the reasons.
 //!
-//! Commands wait in a [`FairQueue`]. They enter the log while the [`Windows`] have room, which the
+//! Commands wait in an [`OrderedQueue`], which feeds a [`FairQueue`]. They enter the log while the [`Windows`] have room, which the
 //! replicas' [`ProgressReport`]s free, and while the collecting batch is within its allowance.
 //! Safety depends on none of this.
 
 mod batch_limit;
 mod expected_matches;
 mod fair_queue;
+mod ordered_queue;
 mod progress;
 mod windows;
 
@@ -14,6 +15,7 @@ pub use self::{
     batch_limit::{compute_batch_allowance, compute_batch_limit, fit_batch_to_memory},
     expected_matches::ExpectedMatches,
     fair_queue::{FairQueue, LaneId},
+    ordered_queue::{OrderedQueue, StreamItem},
     progress::{NetworkProgress, ProgressReport, StageIndexes},
     windows::{Credit, EntryBytes, Windows},
 };

@@ -34,7 +34,7 @@ pub struct EntryBytes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credit {
     pub allows_trades: bool,
-    /// See [`super::FairQueue::take_light_items`]. It is true if `allows_trades` is.
+    /// See [`super::FairQueue`] for light items. It is true if `allows_trades` is.
     pub allows_light_trades: bool,
     pub allows_other: bool,
 }

@@ -17,7 +17,9 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::summary::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, ReplySummary};
+pub use self::summary::{
+    OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, ReplySummary, RowCounts,
+};
 pub(crate) use self::window::Resend;
 use self::{date::find_date_refusal, window::Window};
 use crate::{BundledCommand, ReplyMetrics};
@@ -52,13 +54,16 @@ pub struct Reply {
 impl Reply {
     /// Returns an unsealed reply.
     pub fn from_outcome(sequence: u64, outcome: &Outcome) -> Self {
-        Self::with_matches(sequence, outcome, 0)
+        Self::with_summary(
+            sequence,
+            outcome,
+            ReplySummary::new(outcome, RowCounts::new(outcome), 0),
+        )
     }
 
-    /// See [`ReplySummary::new`] for `match_count`.
-    pub fn with_matches(sequence: u64, outcome: &Outcome, match_count: u32) -> Self {
+    pub fn with_summary(sequence: u64, outcome: &Outcome, summary: ReplySummary) -> Self {
         let message = proto::Reply { sequence, outcome: encode(outcome).into(), seal: None };
-        Self { message, summary: ReplySummary::new(outcome, match_count) }
+        Self { message, summary }
     }
 }
 

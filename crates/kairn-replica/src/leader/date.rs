@@ -22,6 +22,25 @@ pub(super) async fn report_dates(node: &Node) {
     }
 }
 
+/// From rules 6, a date outside the ledger's window is rejected for good. So no trade is proposed before
+/// the date by a majority's clocks, and none at all while that is unknown: this then returns false.
+///
+/// `proposed_date` is the last that this function has proposed in the term.
+pub(super) fn propose_date_before_trades(
+    node: &Node,
+    proposed_date: &mut Option<TradeDate>,
+) -> bool {
+    if !node.admission_progress.borrow().has_ordered_streams {
+        return true;
+    }
+    let date = find_unreported_date(node);
+    if let Some(date) = date.filter(|date| Some(*date) != *proposed_date) {
+        drop(propose_entry(node, &Entry::ReportDate(date)));
+    }
+    *proposed_date = date;
+    node.consensus.get_majority_time().is_some()
+}
+
 /// Returns the current date, if a report of it would change the ledger's date.
 fn find_unreported_date(node: &Node) -> Option<TradeDate> {
     let ledger_date = node.admission_progress.borrow().ledger_date?;

@@ -1,23 +1,25 @@
 //! The commands that wait for the leader, and the task that proposes them within the windows of
 //! [`kairn_coordinator::flow`].
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kairn_api::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
-    Credit, EntryBytes, FairQueue, LaneId, NetworkProgress, Windows, compute_batch_allowance,
-    compute_batch_limit,
+    Credit, EntryBytes, LaneId, NetworkProgress, OrderedQueue, StreamItem, Windows,
+    compute_batch_allowance, compute_batch_limit,
 };
 use kairn_gateway::BundledCommand;
 use kairn_http::{Hop, HopStats};
-use kairn_protocol::GatewayId;
+use kairn_ledger::Admission;
+use kairn_protocol::{CommandStream, GatewayId, NodeEpoch, Principal};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
     time::Instant,
 };
 
+use super::date::propose_date_before_trades;
 use crate::{node::Node, relay::compute_entry_interval};
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
@@ -35,6 +37,7 @@ const LIGHT_EXCESS_DIVISOR: u64 = 16;
 const SAVED_BYTES_PER_CORE: u64 = 1 << 20;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest time between two entries while commands wait and the windows have room.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(12);
@@ -55,8 +58,10 @@ pub(crate) struct ProposalQueue {
 
 #[derive(Default)]
 struct Queues {
-    trades: FairQueue<QueuedCommand>,
-    other: FairQueue<QueuedCommand>,
+    trades: OrderedQueue<QueuedCommand>,
+    other: OrderedQueue<QueuedCommand>,
+    /// The origin of the queues' times.
+    first_push: Option<Instant>,
     arrival_count: u64,
     /// The bundles since the last entry.
     bundle_count: u64,
@@ -71,6 +76,24 @@ struct QueuedCommand {
     arrival_time: Instant,
 }
 
+impl PartialEq for QueuedCommand {
+    fn eq(&self, other: &Self) -> bool {
+        self.command == other.command
+    }
+}
+
+impl StreamItem for QueuedCommand {
+    fn get_sequence(&self) -> Option<u64> {
+        let command = &self.command.command;
+        let is_in_trade_stream =
+            CommandStream::from_sequence(command.sequence) == CommandStream::Trades;
+        let is_claim =
+            command.sequence == NodeEpoch::from_sequence(command.sequence).claim_sequence();
+        (command.is_tagged() && is_in_trade_stream == command.is_trade_group() && !is_claim)
+            .then_some(command.sequence)
+    }
+}
+
 /// An entry whose commit is awaited.
 struct ProposedEntry {
     proposal: Proposal,
@@ -81,9 +104,14 @@ struct ProposedEntry {
 }
 
 impl Queues {
+    fn get_time_ms(&mut self, now: Instant) -> u64 {
+        (now - *self.first_push.get_or_insert(now)).as_millis() as u64
+    }
+
     /// Returns when the next entry is due, from `now` on, if a command waits.
     fn find_entry_time(&self, now: Instant) -> Option<Instant> {
-        let backlog = match (self.trades.count_bytes(), self.other.count_bytes()) {
+        let [trades, other] = [&self.trades, &self.other].map(|it| it.fair_queue.count_bytes());
+        let backlog = match (trades, other) {
             (0, 0) => return None,
             (trades, other) if trades + other >= ENTRY_BYTES => Backlog::Full,
             (_, 0) => Backlog::Trades,
@@ -103,20 +131,51 @@ impl ProposalQueue {
         let (queues, arrival_time) = (&mut *self.queues.lock(), Instant::now());
         queues.last_push = Some(arrival_time);
         queues.bundle_count += 1;
+        let now_ms = queues.get_time_ms(arrival_time);
         for item in commands {
             let (command, lane_id) = (&item.command, (item.command.signer, gateway));
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
-            // The longer the queue, the more retries arrive, and every replica would verify each.
-            if !queue.iter_items(lane_id).any(|queued| queued.command == item) {
-                let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
-                queues.arrival_count += 1;
-                let arrival_number = queues.arrival_count;
-                let queued = QueuedCommand { command: item, arrival_number, arrival_time };
-                queue.push(lane_id, queued, byte_count);
-            }
+            let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
+            queues.arrival_count += 1;
+            let arrival_number = queues.arrival_count;
+            let queued = QueuedCommand { command: item, arrival_number, arrival_time };
+            queue.push(lane_id, queued, byte_count, now_ms);
         }
         self.wake_proposer(queues, arrival_time);
+    }
+
+    /// Takes the ledger's next sequences of the members among `signers`, if their streams are ordered.
+    pub fn record_applied_sequences(
+        &self,
+        admission: &Admission,
+        signers: impl Iterator<Item = Principal>,
+    ) {
+        let queues = &mut *self.queues.lock();
+        for signer in signers {
+            let Principal::Member(member) = signer else { continue };
+            let streams = [
+                (CommandStream::Trades, &mut queues.trades),
+                (CommandStream::Control, &mut queues.other),
+            ];
+            for (stream, queue) in streams {
+                if let Some(sequence) = admission.get_stream_sequence(member, stream) {
+                    queue.record_applied_sequence(member, sequence);
+                }
+            }
+        }
+        self.wake_proposer(queues, Instant::now());
+    }
+
+    async fn release_expired_commands(&self) {
+        loop {
+            tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+            let (queues, now) = (&mut *self.queues.lock(), Instant::now());
+            let now_ms = queues.get_time_ms(now);
+            queues.trades.release_expired_items(now_ms);
+            queues.other.release_expired_items(now_ms);
+            self.wake_proposer(queues, now);
+        }
     }
 
     fn wake_proposer(&self, queues: &Queues, now: Instant) {
@@ -140,14 +199,16 @@ impl ProposalQueue {
     /// Returns to a lane the share that its matches used. A trade costs only its first submitter's share,
     /// because a member that matches for many others would otherwise fall behind without bound.
     pub fn refund_matches(&self, lane_id: LaneId, byte_count: u64) {
-        self.queues.lock().trades.refund_bytes(lane_id, byte_count);
+        self.queues.lock().trades.fair_queue.refund_bytes(lane_id, byte_count);
     }
 
     /// Drops the queued commands if none has arrived for `max_age`.
     pub fn expire_commands(&self, max_age: Duration) {
         let mut queues = self.queues.lock();
-        if queues.last_push.is_some_and(|last_push| last_push.elapsed() >= max_age) {
-            *queues = Queues::default();
+        if queues.last_push.take_if(|last_push| last_push.elapsed() >= max_age).is_some() {
+            queues.trades.clear();
+            queues.other.clear();
+            (queues.bundle_count, queues.pacer) = Default::default();
         }
     }
 
@@ -172,14 +233,10 @@ impl ProposalQueue {
     ) -> (Vec<BundledCommand>, EntryBytes) {
         let (mut queues, mut commands) = (self.queues.lock(), Vec::new());
         let get_target = |is_allowed| if is_allowed { ENTRY_BYTES } else { 0 };
-        let other = queues.other.take_items(get_target(credit.allows_other), &mut commands);
+        let other = queues.other.take_items(get_target(credit.allows_other), false, &mut commands);
         let trade_bytes = get_target(credit.allows_light_trades);
-        let trades = match credit.allows_trades {
-            true => queues.trades.take_items(trade_bytes, &mut commands),
-            false => queues.trades.take_light_items(trade_bytes, &mut commands),
-        };
-        // In this order the entry repeats whole bundles, which makes its manifest short.
-        commands.sort_unstable_by_key(|it| it.arrival_number);
+        let trades = queues.trades.take_items(trade_bytes, !credit.allows_trades, &mut commands);
+        sort_by_arrival(&mut commands);
         let now = Instant::now();
         for queued in &commands {
             stats.record_duration(Hop::LeaderQueue, now - queued.arrival_time, 1);
@@ -191,10 +248,24 @@ impl ProposalQueue {
     }
 }
 
+/// In this order an entry repeats whole bundles, which makes its manifest short. A command that arrived
+/// before an earlier one of its stream stays behind that.
+fn sort_by_arrival(commands: &mut [QueuedCommand]) {
+    let mut last_numbers = BTreeMap::new();
+    for queued in commands.iter_mut().filter(|it| it.get_sequence().is_some()) {
+        let command = &queued.command.command;
+        let last_number =
+            last_numbers.entry((command.signer, command.is_trade_group())).or_default();
+        queued.arrival_number = queued.arrival_number.max(*last_number);
+        *last_number = queued.arrival_number;
+    }
+    commands.sort_by_key(|it| it.arrival_number);
+}
+
 /// Proposes queued commands for as long as this replica leads.
 pub(super) async fn propose_commands(node: &Node) {
     let (windows, (sender, receiver)) = (Mutex::default(), mpsc::unbounded_channel());
-    tokio::join!(biased; record_commits(node, &windows, receiver), propose_entries(node, &windows, sender));
+    tokio::join!(biased; record_commits(node, &windows, receiver), propose_entries(node, &windows, sender), node.proposals.release_expired_commands());
 }
 
 async fn record_commits(
@@ -219,26 +290,31 @@ async fn propose_entries(
 ) {
     let (queue, start) = (&node.proposals, Instant::now());
     let interval = compute_entry_interval(node);
+    queue.queues.lock().trades.reset_cursors();
+    queue.queues.lock().other.reset_cursors();
     queue.queues.lock().pacer = Pacer::new(PacerLimits {
         idle_interval: interval,
         busy_interval: interval,
         max_interval: MAX_ENTRY_INTERVAL,
         backoff_percent: ENTRY_BACKOFF_PERCENT,
     });
-    let mut last_message = start;
+    let (mut last_message, mut proposed_date) = (start, None);
     loop {
         queue.wait_for_entry().await;
         let gate = queue.gate.lock().await;
         let progress = node.consensus.compute_network_progress();
         let queued_bytes = {
             let trades = &mut queue.queues.lock().trades;
-            trades.max_saved_bytes = SAVED_BYTES_PER_CORE * node.core_count as u64;
+            trades.fair_queue.max_saved_bytes = SAVED_BYTES_PER_CORE * node.core_count as u64;
             trades.count_bytes()
         };
         let now_ms = start.elapsed().as_millis() as u64;
         let mut credit = windows.lock().compute_credit(&progress, queued_bytes, now_ms);
         let is_window_full = !(credit.allows_trades && credit.allows_other);
         limit_to_batch_room(&mut credit, node, &windows.lock(), &progress);
+        if !propose_date_before_trades(node, &mut proposed_date) {
+            (credit.allows_trades, credit.allows_light_trades) = (false, false);
+        }
         let (commands, bytes) = queue.take_entry(credit, &mut node.relay.hop_stats.lock());
         if commands.is_empty() {
             drop(gate);

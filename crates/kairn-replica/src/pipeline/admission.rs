@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
-use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
-use kairn_protocol::{Capability, HistoryEpochId, LogIndex};
+use kairn_ledger::{Admission, AdmittedEntry, FinalTotals, PreparedEntry};
+use kairn_protocol::{BatchId, Capability, HistoryEpochId, LogIndex, MemberId, Principal};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -42,6 +42,7 @@ impl AdmissionStage {
         index: LogIndex,
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
+        publish_all_streams(&node, &node.admission.lock());
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
         Self { node, trade_index, settlement, backlog, applied_term: None, commit_epoch: None }
     }
@@ -98,12 +99,16 @@ impl AdmissionStage {
         assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
         self.applied_term = Some(point.get_term());
         self.commit_epoch.get_or_insert_with(|| node.consensus.get_vote_epoch());
-        let Some((entry, lookup)) = entry else {
+        let Some((mut entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
             let _ = self.settlement.send(Admitted::Blank { index }).await;
             return Ok(());
         };
+        let awaited_batch = node.admission.lock().find_awaited_close(&entry);
+        if let Some(batch_id) = awaited_batch {
+            entry.set_final_totals(wait_for_final_totals(node, batch_id).await);
+        }
         let cost_trades = (entry.lookups().len() + ENTRY_COST_TRADES).min(BACKLOG_TRADES_PER_CORE);
         let permit = self
             .backlog
@@ -143,6 +148,11 @@ impl AdmissionStage {
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
+        if output.admitted.is_freeze() {
+            publish_all_streams(node, &admission);
+        } else {
+            node.proposals.record_applied_sequences(&admission, output.admitted.iter_signers());
+        }
         let counterparties = output.admitted.iter_unmatched_counterparties();
         node.relay.expected_matches.lock().add_trades(counterparties);
         deliver_replies(node, index, output.replies, false);
@@ -173,8 +183,23 @@ impl AdmissionStage {
         let mut current = self.node.admission.lock();
         *current = admission;
         publish_directory(&self.node, &current);
+        publish_all_streams(&self.node, &current);
         publish_progress(&self.node, &current, index);
     }
+}
+
+/// A majority has closed the batch before its `Settle` is proposed, so only a slower replica waits long.
+async fn wait_for_final_totals(node: &Node, batch_id: BatchId) -> Arc<FinalTotals> {
+    let mut receiver = node.final_totals.subscribe();
+    let totals =
+        receiver.wait_for(|it| it.as_ref().is_some_and(|it| it.batch_id() == batch_id)).await;
+    totals.expect("the node has the sender").clone().expect("the totals are present")
+}
+
+/// Streams become ordered at a `Freeze`, for all members at once.
+fn publish_all_streams(node: &Node, admission: &Admission) {
+    let members = (0..admission.directory().member_count() as u16).map(MemberId);
+    node.proposals.record_applied_sequences(admission, members.map(Principal::Member));
 }
 
 /// Returns a download's `error` if this replica's disk caused it. Its store then refuses every write.
@@ -229,6 +254,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         progress.pipeline = pipeline;
         progress.ledger_date =
             admission.get_active_rules().has(Capability::DateReports).then(|| admission.get_date());
+        progress.has_ordered_streams = admission.get_active_rules().has(Capability::OrderedStreams);
         progress.history_epoch = admission.history_epoch().id;
         progress.settled_digest = admission.chain().digest;
     });

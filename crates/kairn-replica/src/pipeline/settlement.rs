@@ -249,6 +249,7 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 }
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
+    node.final_totals.send_replace(settlement.get_final_totals());
     let is_ready = settlement.is_funding_ready();
     node.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::CommandId;
 use kairn_consensus::Role;
-use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
+use kairn_gateway::{Endorsement, Reply, ReplySummary, RowCounts, WaiterKey, decode_entry};
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
-    Command, DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt,
-    Signature, SignedCommand, StreamId,
+    Command, DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Signature,
+    SignedCommand, StreamId,
 };
 use kairn_signatures::Source;
 use tokio::time::Instant;
@@ -44,7 +44,7 @@ pub(crate) struct RelayedReply {
     pub key: WaiterKey,
     pub member_key: PublicKey,
     pub outcome: Outcome,
-    pub match_count: u32,
+    pub summary: ReplySummary,
 }
 
 /// Prepares the payloads of log entries. It verifies every signature, and the tags that a leader of
@@ -112,20 +112,22 @@ fn find_awaited_stream(command: &SignedCommand) -> Option<StreamId> {
     is_awaited.then(|| member.into())
 }
 
-/// Returns the matches among the rows that `reply` answers, and refunds their share of the leader's queue.
-fn refund_matches(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> u32 {
-    let (Principal::Member(member), Outcome::Applied(Receipt::Trades(acks))) =
-        (reply.signer, &reply.outcome)
-    else {
-        return 0;
+/// Summarizes `reply`, and refunds the share of the leader's queue that its matches used.
+fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> ReplySummary {
+    let counts = RowCounts::new(&reply.outcome);
+    let match_count = match reply.signer {
+        Principal::Member(member) if counts.duplicate_count > 0 => {
+            node.relay.expected_matches.lock().take_matches(member, counts.duplicate_count)
+        }
+        _ => 0,
     };
-    let match_count = node.relay.expected_matches.lock().take_matches(member, acks);
     if match_count > 0 {
         let lane_id = (reply.signer, origin.route.map(|(gateway, _)| gateway));
-        let byte_count = origin.payload_bytes * u64::from(match_count) / u64::from(acks.row_count);
+        let byte_count =
+            origin.payload_bytes * u64::from(match_count) / u64::from(counts.row_count);
         node.proposals.refund_matches(lane_id, byte_count);
     }
-    match_count
+    ReplySummary::new(&reply.outcome, counts, match_count)
 }
 
 /// The leader knows of a commit one hop before the followers. While it has time, it therefore answers
@@ -167,18 +169,16 @@ pub(crate) fn deliver_replies(
         let command = CommandId { digest: reply.command_digest, signature };
         WaiterKey { signer: reply.signer, sequence: reply.sequence, command }
     };
-    for reply in &replies {
-        if let Outcome::Refused(refusal) = reply.outcome {
-            node.intake.metrics.lock().extend_refusal_series(refusal);
-        }
-    }
-    let match_counts = Vec::from_iter(
-        replies.iter().map(|it| refund_matches(node, it, &origins[it.index_in_entry as usize])),
+    let summaries = Vec::from_iter(
+        replies.iter().map(|it| account_for_reply(node, it, &origins[it.index_in_entry as usize])),
     );
+    for refusal in summaries.iter().filter_map(ReplySummary::refusal) {
+        node.intake.metrics.lock().extend_refusal_series(refusal);
+    }
     let outcomes =
-        replies.iter().zip(&match_counts).map(|(it, count)| (get_key(it), (&it.outcome, *count)));
-    node.intake.deliver_replies(outcomes, |sequence, (outcome, match_count)| {
-        Reply::with_matches(sequence, outcome, match_count)
+        replies.iter().zip(&summaries).map(|(it, summary)| (get_key(it), (&it.outcome, *summary)));
+    node.intake.deliver_replies(outcomes, |sequence, (outcome, summary)| {
+        Reply::with_summary(sequence, outcome, summary)
     });
 
     // The gateway chooses `member_key`, and could open a reply that is sealed for a key of its own.
@@ -189,19 +189,15 @@ pub(crate) fn deliver_replies(
     };
     let answers_all = should_answer_all_gateways(node);
     let (mut links, mut by_gateway) = (node.relay.links.lock(), BTreeMap::<_, Vec<_>>::new());
-    for (reply, match_count) in replies.into_iter().zip(match_counts) {
+    for (reply, summary) in replies.into_iter().zip(summaries) {
         if let Some((gateway, member_key)) = origins[reply.index_in_entry as usize].route
             && let Some(link) = links.get(&gateway)
             // A second copy of a refusal would pass for the answer to the member's next attempt.
             && (link.is_source || (answers_all && !matches!(reply.outcome, Outcome::Refused(_))))
             && is_signer_key(&reply, member_key)
         {
-            let relayed = RelayedReply {
-                key: get_key(&reply),
-                member_key,
-                outcome: reply.outcome,
-                match_count,
-            };
+            let relayed =
+                RelayedReply { key: get_key(&reply), member_key, outcome: reply.outcome, summary };
             by_gateway.entry(gateway).or_default().push(relayed);
         }
     }

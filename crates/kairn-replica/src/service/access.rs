@@ -186,8 +186,11 @@ impl Access {
 
     /// Makes a following read of either stage, or of history, linearizable.
     pub async fn synchronize_settlement(&self) -> Result<(), Status> {
-        let read_index = self.synchronize_admission().await?;
-        limit_catch_up(self.node.wait_for_settlement(read_index)).await
+        self.wait_for_settlement(self.synchronize_admission().await?).await
+    }
+
+    pub async fn wait_for_settlement(&self, index: LogIndex) -> Result<(), Status> {
+        limit_catch_up(self.node.wait_for_settlement(index)).await
     }
 
     /// Runs `read` off the runtime, within the limits on concurrent reads.

@@ -5,8 +5,8 @@ mod timings;
 
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
-    ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
+    Answer, BatchId, BatchView, CommandStream, Digest, Identity, MemberId, NodeView, Principal,
+    Query, ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
     limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
 };
 use tonic::Status;
@@ -55,6 +55,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::ReportVerifications { ages_us } => timings::add_report(access, &ages_us)?,
         Query::ScheduleSlip => Answer::ScheduleSlip(access.node.slip.lock().get_total()),
         Query::Usage { start_ms, end_ms } => timings::list_usage(access, start_ms..end_ms)?,
+        Query::TradeSequence => Answer::TradeSequence(get_trade_sequence(access).await?),
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
             let mut problems = crate::monitoring::update_problems(&access.node);
@@ -162,6 +163,19 @@ fn check_member_exists(access: &Access, member: MemberId) -> Result<(), Status> 
         return Err(to_invalid_argument(format!("member {member} does not exist")));
     }
     Ok(())
+}
+
+async fn get_trade_sequence(access: &Access) -> Result<u64, Status> {
+    let Principal::Member(member) = access.principal else {
+        return Err(Status::permission_denied("only a member has a trade stream"));
+    };
+    access.synchronize_admission().await?;
+    let read =
+        move |node: &Node| node.admission.lock().get_stream_sequence(member, CommandStream::Trades);
+    access
+        .run_read(read)
+        .await
+        .ok_or_else(|| Status::invalid_argument("a trade stream needs rules 6"))
 }
 
 async fn get_identity(access: &Access) -> Result<Identity, Status> {

@@ -41,7 +41,18 @@ pub(super) async fn find_trade_status(
     party: MemberId,
     number: TradeNumber,
 ) -> Result<TradeStatus, Status> {
-    if access.run_read(move |node| node.settlement.lock().is_trade_pending(number)).await {
+    // A trade that leaves `Admission` meanwhile is in `Settlement` once that has applied the same entry.
+    let read_admission = move |node: &Node| {
+        let admission = node.admission.lock();
+        (admission.is_match_expected(number), node.admission_progress.borrow().index)
+    };
+    let (is_unmatched, index) = access.run_read(read_admission).await;
+    if !is_unmatched {
+        access.wait_for_settlement(index).await?;
+    }
+    if is_unmatched
+        || access.run_read(move |node| node.settlement.lock().is_trade_pending(number)).await
+    {
         return Ok(TradeStatus::Pending);
     }
     let all_batches = number.batch_id().0..access.node.history.get_sealed_batch().0 + 1;

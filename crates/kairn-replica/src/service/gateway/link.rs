@@ -4,7 +4,7 @@ use futures::StreamExt;
 use kairn_api::SealContext;
 use kairn_consensus::Role;
 use kairn_gateway::{
-    ReplySummary, decode_bundle,
+    decode_bundle,
     link::{
         GatewayDirectory, HEARTBEAT_INTERVAL, LinkUpdate, ReplicaState,
         proto::{Bundle, LinkRequest, LinkResponse, link_request::Body},
@@ -169,10 +169,10 @@ impl Link {
         let node = &self.access.node;
         let history_epoch = node.pipeline.borrow().history_epoch;
         let sealed = replies.into_iter().filter_map(|reply| {
-            let RelayedReply { key, member_key, outcome, match_count } = reply;
+            let RelayedReply { key, member_key, outcome, summary } = reply;
             let context = SealContext::Reply { command: key.command, history_epoch };
             let sealed = get_pair_key(node, member_key)?.seal_message(context, encode(&outcome));
-            Some((key, ReplySummary::new(&outcome, match_count), sealed.into()))
+            Some((key, summary, sealed.into()))
         });
         LinkUpdate::Replies(history_epoch, sealed.collect())
     }
