@@ -1,7 +1,7 @@
 //! Checks a run in which members' machines were lost, together with their summaries and records.
 //!
-//! A lost member's stream is still on the replicas. Its replay applies every rule to the member's
-//! account, and gives the other half of each trade and transfer that a counterparty recorded.
+//! A lost member's stream is still on the replicas. It gives the other half of each trade and
+//! transfer that a counterparty recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use kairn_protocol::*;
 
 use super::{
     BatchSummary, Checker, MemberSummary, Verdict,
-    replay::{MemberHistory, replay_stream},
+    stream::{MemberHistory, read_stream},
 };
 use crate::{Exchange, Record, RunPlan};
 
@@ -60,13 +60,12 @@ pub struct LostMembers {
     pub rolled_trades: BTreeMap<TradeNumber, bool>,
 }
 
-/// The checked stream of one lost member.
+/// The stream of one lost member.
 pub struct LostMember(MemberId, MemberHistory, Verdict);
 
 impl LostMember {
-    pub fn replay_stream(member: MemberId, pages: Vec<Bytes>) -> Result<Self> {
-        // A run on several machines suspends no member.
-        replay_stream(member, pages, &[]).map(|it| Self(member, it.0, it.1))
+    pub fn read_stream(member: MemberId, pages: Vec<Bytes>) -> Result<Self> {
+        read_stream(member, pages).map(|it| Self(member, it.0, it.1))
     }
 }
 
@@ -81,12 +80,15 @@ impl LostMembers {
     ) -> MemberSummary {
         self.verdict.merge(verdict);
         self.bics.push(plan.scenario.members[member.to_index()].bic.clone());
-        let rolls = history.last_rolls.into_iter().filter(|it| it.0.batch_id() <= last_batch);
-        self.rolled_trades.extend(rolls.map(|(number, batch_id)| (number, batch_id >= last_batch)));
-        // The replay has checked each trade's outcome and each balance, so the summary omits those.
-        let batches = history.batches.into_iter().take(last_batch.to_index()).map(|it| it.summary);
+        let rolls = history.rolled_trades.into_iter().filter(|it| it.0.batch_id() <= last_batch);
+        let is_pending =
+            |final_batch: Option<BatchId>| final_batch.is_none_or(|it| it > last_batch);
+        self.rolled_trades.extend(rolls.map(|(number, batch_id)| (number, is_pending(batch_id))));
+        // The member has no books and no answers with which to compare its stream.
+        let batches = history.summaries.into_iter().take(last_batch.to_index());
         let batches = Vec::from_iter(batches.map(|it| BatchSummary {
             pending: it.acknowledged + it.received,
+            finalised: Default::default(),
             duplicates: it.received,
             ..it
         }));

@@ -156,7 +156,6 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
         verdict.subject = format!("member {}, batch {batch_id}", summary.member);
         let is_once = batch.acknowledged + batch.received == batch.finalised + batch.pending;
         check!(verdict, ExactlyOnce, is_once, "a trade was lost, changed or settled twice");
-        check_net(batch, verdict);
     }
     let is_explained = summary.has_expected_balances();
     check!(verdict, Balances, is_explained, "the balances are not the sum of the movements");
@@ -164,8 +163,7 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
 
 /// Checks one member's view of one batch by itself.
 fn check_net(batch: &BatchSummary, verdict: &mut Verdict) {
-    let carried_net = batch.carried.map_or(AssetDigest::default(), |_| batch.earlier_net);
-    let is_net = batch.positions + carried_net == batch.settled_net + batch.rolled_net;
+    let is_net = batch.positions == batch.called_net;
     check!(verdict, FrozenPositions, is_net, "the positions are not the net of the trades");
     let is_net = batch.transfers_net == batch.settled_net;
     check!(verdict, Atomicity, is_net, "the transfers are not the net of the settled trades");
@@ -195,7 +193,12 @@ pub(super) fn check_reports<'a>(
         let has_majority = 2 * signers.iter().filter(has_signed).count() > signers.len();
         check!(verdict, OrderedFinality, has_majority, "no majority signed the result");
         signers = &result.next_signers;
-        check_views(report, &list_views(index), verdict);
+        let views = list_views(index);
+        check_views(report, &views, verdict);
+        for (member, view) in views.into_iter().enumerate() {
+            verdict.subject = format!("member {member}, batch {}", index + 1);
+            check_net(view, verdict);
+        }
     }
     verdict.subject.clear();
 }
@@ -210,18 +213,13 @@ fn check_views(report: &BatchReport, views: &[&BatchSummary], verdict: &mut Verd
     let positions = views.iter().fold(AssetDigest::default(), |sum, view| sum + view.positions);
     let is_zero = positions == AssetDigest::default();
     check!(verdict, FrozenPositions, is_zero, "the positions do not sum to zero");
-    let carried = views.iter().filter_map(|view| view.carried);
-    let sums = carried.fold((0, 0u64), |(cash, checksum), it| {
-        (cash + it.cash, checksum.wrapping_add(u64::from_le_bytes(it.checksum)))
-    });
-    check!(verdict, FrozenPositions, sums == (0, 0), "the carried positions do not sum to zero");
-    let count: u64 = views.iter().map(|view| view.earlier_count).sum();
-    let expected = 2 * report.counts.retried_count;
+    let count: u64 = views.iter().map(|view| view.unsettled_count).sum();
+    let expected = 2 * report.counts.backlog_count;
     check!(
         verdict,
         ExactlyOnce,
         count == expected,
-        "the calls have {count} earlier trades, expected {expected}"
+        "the members have {count} unsettled trades, expected {expected}"
     );
     let batch_salt = compute_batch_salt(views.iter().map(|view| view.statement_salt));
     let call_digests = Vec::from_iter(views.iter().map(|view| view.call_digest));

@@ -1,21 +1,25 @@
-//! The checker. It shares wire types and hash functions with the product, and no other logic.
+//! The checker. It has no model of the rules: the auditor recomputes the history (`audit`), and the
+//! other modules compare that history with what the clients sent and were told.
 //!
 //! Every run is checked from summaries. Each member folds what it sees into a few digests per batch
 //! (`summary`), and `merge` compares those with each other, the certificates and the replicas.
 //!
-//! A run that keeps its [`Record`]s is also checked in full. Each member's raw event stream is
-//! replayed against a plain model of its account (`replay`), which yields the same summaries for the
-//! same merge. The replays are then compared with the network's reports (`batches`), with what was
-//! sent and answered (`requests`), with each member node (`nodes`) and with each replica (`reads`).
+//! A run that keeps its [`Record`]s is also checked in full. Each member's raw event stream is read
+//! (`stream`), which yields the same summaries for the same merge (`batches`). The streams are then
+//! compared with what was sent and answered (`submissions`, `requests`), with each member node
+//! (`nodes`) and with each replica (`reads`).
 
+mod audit;
 mod batches;
 mod digest;
 mod lost;
 mod merge;
 mod nodes;
+mod outcome_fold;
 mod reads;
-mod replay;
 mod requests;
+mod stream;
+mod submissions;
 mod summary;
 mod trade_index;
 mod verdict;
@@ -32,8 +36,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
+    audit::{AuditResult, check_audit, convert_audit_result},
     digest::*,
     lost::{LostMember, LostMembers, describe_lost_members},
+    outcome_fold::{CalledTrades, OutcomeFold},
     verdict::check,
 };
 pub use self::{
@@ -42,17 +48,23 @@ pub use self::{
     verdict::*,
 };
 use self::{
-    replay::MemberHistory,
+    stream::{BatchChecksums, MemberHistory},
     trade_index::{TradeIndex, TradeIndexBuilder},
 };
-use crate::record::{Exchange, Record, hash_pages};
+use crate::record::{Exchange, MAX_SKEW_MS, Record, hash_pages};
 
-/// The replayed streams, against which the records are then checked.
+/// The most by which the clocks of two machines without a fault may differ.
+const MAX_CLOCK_ERROR_MS: u64 = 100;
+
+/// The streams, against which the records are then checked.
 pub(crate) struct Checker<'a> {
     genesis: &'a Genesis,
     network_events: Vec<(LogIndex, Event)>,
     histories: Vec<MemberHistory>,
-    suspensions: Vec<replay::Suspension>,
+    /// The time of each batch's `Freeze`, from batch 1.
+    freeze_times_ms: Vec<u64>,
+    /// How far the time of a `Freeze` may be ahead of the records' clocks.
+    pub freeze_lead_ms: u64,
     /// The members whose records are missing or incomplete, if the caller allows that.
     lost_members: BTreeSet<MemberId>,
     /// The trades whose sellers never get the securities, so that they outlast the drain.
@@ -65,9 +77,9 @@ pub(crate) struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    /// Replays the pages that `read_stream` returns for each stream. Only the streams that are being
-    /// replayed are in memory.
-    pub fn replay_streams(
+    /// Reads the pages that `read_stream` returns for each stream. Only the streams that are being
+    /// read are in memory.
+    pub fn read_streams(
         genesis: &'a Genesis,
         member_count: usize,
         read_stream: impl Fn(StreamId) -> Result<Vec<Bytes>> + Sync,
@@ -76,28 +88,24 @@ impl<'a> Checker<'a> {
         let pages = read_stream(StreamId::NETWORK)?;
         let events: Result<Vec<_>, _> = pages.iter().flat_map(|page| decode_events(page)).collect();
         let network_events = events.context("cannot decode the network stream")?;
-        let suspensions = iter_applied_commands(&network_events).filter_map(|item| match item {
-            (index, Command::SetSuspended { member, is_suspended }) => {
-                Some((index, member, is_suspended))
-            }
+        let freeze_times_ms = Vec::from_iter(network_events.iter().filter_map(|it| match it.1 {
+            Event::BatchFrozen { time_ms, .. } => Some(time_ms),
             _ => None,
-        });
-        let (suspensions, index_builder) = (Vec::from_iter(suspensions), TradeIndexBuilder::new());
+        }));
+        let index_builder = TradeIndexBuilder::new();
         // In order of id, so that a workload's dealer, whose stream is the longest, starts first.
-        let replays = (0..member_count as u16).map(MemberId).par_bridge().map(|member| {
-            let replay = replay::replay_stream(member, read_stream(member.into())?, &suspensions);
+        let results = (0..member_count as u16).map(MemberId).par_bridge().map(|member| {
+            let result = stream::read_stream(member, read_stream(member.into())?);
             let (mut history, verdict) =
-                replay.with_context(|| format!("cannot decode the stream of member {member}"))?;
-            history.last_rolls = Default::default();
+                result.with_context(|| format!("cannot decode the stream of member {member}"))?;
+            history.rolled_trades = Default::default();
             index_builder.insert_trades(std::mem::take(&mut history.accepted));
             Ok((member, (history, verdict)))
         });
-        let replays = replays.collect::<Result<std::collections::BTreeMap<_, _>>>()?;
-        let (histories, verdicts): (Vec<MemberHistory>, Vec<_>) = replays.into_values().unzip();
+        let results = results.collect::<Result<std::collections::BTreeMap<_, _>>>()?;
+        let (histories, verdicts): (Vec<MemberHistory>, Vec<_>) = results.into_values().unzip();
         verdict.merge_all(verdicts.into_par_iter());
-        let batch_count = histories.iter().map(|history| history.batches.len()).min();
-        let last_batch = BatchId(batch_count.unwrap_or(0) as u64);
-        replay::check_recovery_submissions(&histories, last_batch, verdict);
+        let batch_count = histories.iter().map(|history| history.checksums.len()).min();
         let reports = network_events.iter().filter_map(|(_, event)| match event {
             Event::BatchSettled(report) => Some(BatchReport::clone(report)),
             _ => None,
@@ -108,7 +116,8 @@ impl<'a> Checker<'a> {
             genesis,
             network_events,
             histories,
-            suspensions,
+            freeze_times_ms,
+            freeze_lead_ms: MAX_CLOCK_ERROR_MS,
             reports,
             trades,
             lost_members: BTreeSet::new(),
@@ -118,7 +127,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks `records`, after [`Self::check_submission`] has seen every trade. `hash_stream`
-    /// returns the checksum of a replayed stream through a log index.
+    /// returns the checksum of a stream that was read, through a log index.
     pub fn finish_checks(
         mut self,
         records: &[Record],
@@ -179,14 +188,14 @@ impl<'a> Checker<'a> {
         Some(&self.reports.get(batch_id.to_index().checked_sub(1)?)?.certificate.result)
     }
 
-    fn get_batch(&self, member: MemberId, batch_id: BatchId) -> Option<&replay::MemberBatch> {
-        self.histories.get(member.to_index())?.batches.get(batch_id.to_index().checked_sub(1)?)
+    fn get_checksums(&self, member: MemberId, batch_id: BatchId) -> Option<&BatchChecksums> {
+        self.histories.get(member.to_index())?.checksums.get(batch_id.to_index().checked_sub(1)?)
     }
 }
 
 fn iter_applied_commands(
     events: &[(LogIndex, Event)],
-) -> impl Iterator<Item = (replay::LogPosition, Command)> {
+) -> impl Iterator<Item = (stream::LogPosition, Command)> {
     events.iter().filter_map(|(log_index, event)| match event {
         Event::CommandRecorded(recorded) if matches!(recorded.outcome, Outcome::Applied(_)) => {
             Some(((*log_index, recorded.index_in_entry), recorded.command.decode_command().ok()?))
@@ -198,6 +207,16 @@ fn iter_applied_commands(
 /// The ledger's time follows a majority of the replicas' clocks, even if those are wrong.
 fn has_majority_clock_fault(records: &[Record]) -> bool {
     records.iter().any(|it| matches!(it.exchange, Exchange::ClockFault { is_majority: true, .. }))
+}
+
+/// The ledger's time may follow a skew of any clocks, and a larger offset of a majority.
+fn compute_clock_lead_ms(records: &[Record]) -> u64 {
+    let max_lead_ms = if has_majority_clock_fault(records) { i64::MAX } else { MAX_SKEW_MS };
+    let leads = records.iter().map(|record| match record.exchange {
+        Exchange::ClockFault { offset_ms, .. } if offset_ms <= max_lead_ms => offset_ms.max(0),
+        _ => 0,
+    });
+    leads.max().unwrap_or(0) as u64
 }
 
 /// Removes the answers from a history that a restore abandoned. All that preceded the backup stay.
@@ -219,7 +238,16 @@ fn remove_abandoned_answers(records: &[Record]) -> Cow<'_, [Record]> {
             record.exchange = Exchange::UncertainCommand { member, command, outcome };
             true
         }
-        other => matches!(other, Exchange::FundingDecision { .. } | Exchange::FundingSwitch { .. }),
+        Exchange::Command { member: Some(member), key: Some(key), .. } => {
+            record.exchange = Exchange::UncertainRequest { member: *member, key: key.clone() };
+            true
+        }
+        other => matches!(
+            other,
+            Exchange::FundingDecision { .. }
+                | Exchange::FundingSwitch { .. }
+                | Exchange::UncertainRequest { .. }
+        ),
     });
     records.into()
 }
@@ -241,7 +269,10 @@ pub fn check_records(
     }
     let read_stream = |stream| Ok(pages.get(&stream).cloned().unwrap_or_default());
     let mut verdict = Verdict::default();
-    let checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
+    let mut checker = Checker::read_streams(genesis, member_count, read_stream, &mut verdict)?;
+    checker.freeze_lead_ms += compute_clock_lead_ms(records);
+    let audit_result = convert_audit_result(checker.audit_pages(&pages))?;
+    check_audit(&audit_result, checker.get_reports(), &mut verdict);
     records.iter().for_each(|record| checker.check_submission(record, &mut verdict));
     let hash_stream = |stream, through_index| Some(hash_pages(pages.get(&stream)?, through_index));
     checker.finish_checks(records, max_lost_count, hash_stream, &mut verdict);

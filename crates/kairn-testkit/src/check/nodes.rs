@@ -27,19 +27,21 @@ impl Checker<'_> {
             let delivery = match record.exchange {
                 Exchange::Called { member, batch_id, checksum } => {
                     // The streams may end before the batch settles.
-                    let batch = self.get_batch(member, batch_id);
+                    let checksums = self.get_checksums(member, batch_id);
                     check!(
                         verdict,
                         FrozenPositions,
-                        batch.is_none_or(|it| it.call_checksum == checksum),
+                        checksums.is_none_or(|it| it.call == checksum),
                         "member {member} got another funding call for batch {batch_id}"
                     );
                     (CALL_LATENCY, member, batch_id)
                 }
                 Exchange::Booked { member, batch_id, checksum, trade_checksum } => {
-                    let is_same = self.get_batch(member, batch_id).map(|batch| {
-                        batch.statement_checksum == checksum
-                            && trade_checksum.is_none_or(|it| it == batch.summary.hash_outcomes())
+                    let is_same = self.get_checksums(member, batch_id).map(|checksums| {
+                        let summaries = &self.histories[member.to_index()].summaries;
+                        let expected = summaries[batch_id.to_index() - 1].hash_outcomes();
+                        checksums.statement == checksum
+                            && trade_checksum.is_none_or(|it| it == expected)
                     });
                     check!(
                         verdict,

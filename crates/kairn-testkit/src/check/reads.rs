@@ -1,11 +1,11 @@
-//! Compares what single replicas reported with the replayed histories.
+//! Compares what single replicas reported with the streams.
 
 use std::ops::RangeInclusive;
 
 use kairn_protocol::*;
 
-use super::{Checker, Verdict, check, has_majority_clock_fault, trade_index::AcceptedTrade};
-use crate::record::{Exchange, MAX_SKEW_MS, Record, compute_checksum};
+use super::{Checker, Verdict, check, compute_clock_lead_ms, trade_index::AcceptedTrade};
+use crate::record::{Exchange, Record, compute_checksum};
 
 /// The highest value that the recorder had seen by each time.
 struct HighWaterMarks(Vec<(u64, u64)>);
@@ -81,7 +81,7 @@ impl Checker<'_> {
                 (Query::Account { member }, Ok(Answer::Account(view))) => {
                     let history = &self.histories[member.to_index()];
                     // Nothing moves in the empty batches after the end of the record.
-                    let last_settled = view.last_settled.min(BatchId(history.batches.len() as u64));
+                    let last_settled = view.last_settled.min(history.get_last_settled());
                     let min_index = log_indexes.get_value_before(start_us);
                     let is_current = view.last_settled.0 >= min_settled
                         && history.has_state(last_settled, &view.holdings, min_index);
@@ -112,10 +112,10 @@ impl Checker<'_> {
                     check!(verdict, OrderedFinality, is_same, "it has another result");
                 }
                 (Query::Statement { batch_id, member }, Ok(Answer::Statement(Some(view)))) => {
-                    let Some(batch) = self.get_batch(*member, *batch_id) else { continue };
+                    let Some(checksums) = self.get_checksums(*member, *batch_id) else { continue };
                     let statement_checksum = view.statement.as_ref().map(compute_checksum);
-                    let is_same = compute_checksum(&view.call) == batch.call_checksum
-                        && statement_checksum.is_none_or(|it| it == batch.statement_checksum);
+                    let is_same = compute_checksum(&view.call) == checksums.call
+                        && statement_checksum.is_none_or(|it| it == checksums.statement);
                     check!(verdict, FrozenPositions, is_same, "it has another call or statement");
                 }
                 _ => {}
@@ -133,18 +133,11 @@ impl Checker<'_> {
         period_us: RangeInclusive<u64>,
         verdict: &mut Verdict,
     ) {
-        // The ledger's time may follow a skew of any clocks, and a larger offset of a majority.
-        let max_lead_ms = if has_majority_clock_fault(records) { i64::MAX } else { MAX_SKEW_MS };
-        let clock_leads = records.iter().map(|record| match record.exchange {
-            Exchange::ClockFault { offset_ms, .. } if offset_ms <= max_lead_ms => {
-                offset_ms.max(0) as u64
-            }
-            _ => 0,
-        });
-        let start_ms = period_us.start() / 1000 + clock_leads.max().unwrap_or(0);
+        let start_ms = period_us.start() / 1000 + compute_clock_lead_ms(records);
         // The replica may still apply what had committed, or replay its log, but no later batch.
-        let frozen_before = self.iter_freezes().filter(|it| it.1 < start_ms).map(|it| it.0);
-        let (last_frozen, mut probe_count) = (frozen_before.max().unwrap_or_default(), 0);
+        let frozen_index = self.freeze_times_ms.iter().rposition(|time_ms| *time_ms < start_ms);
+        let last_frozen = BatchId(frozen_index.map_or(0, |index| index as u64 + 1));
+        let mut probe_count = 0;
         for Record { start_us, end_us, exchange } in records {
             let is_allowed = match exchange {
                 _ if !period_us.contains(start_us) || !period_us.contains(end_us) => continue,

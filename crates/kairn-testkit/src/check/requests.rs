@@ -1,21 +1,14 @@
-//! Compares what was sent and answered with what the streams record.
+//! Compares the commands that were sent, and their answers, with what the streams record.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use kairn_protocol::*;
-use rayon::prelude::*;
 
 use super::{
-    Checker, LatencyNames, Verdict, check, has_majority_clock_fault, hash_trade_id,
-    iter_applied_commands,
-    replay::{LogPosition, MemberHistory, sum_amounts},
+    Checker, Verdict, check, has_majority_clock_fault, iter_applied_commands,
+    stream::{HistoryCommand, MemberHistory, sum_amounts},
 };
 use crate::record::{Exchange, Record, compute_checksum};
-
-const ACK_LATENCY: LatencyNames = ["ack_p50_ms", "ack_p99_ms", "ack_max_ms"];
 
 /// What one member asked for, apart from trades.
 #[derive(Default)]
@@ -33,152 +26,11 @@ struct Requests<'a> {
     disputed_trades: HashSet<TradeNumber>,
     /// The requests to stop funding and to resume it, less those recorded.
     switch_surpluses: [i64; 2],
+    /// By the digest of each idempotency key: when its request was first sent, and first answered.
+    periods_us: HashMap<Digest, (u64, u64)>,
 }
 
 impl Checker<'_> {
-    /// Checks the answers in `record` if it holds trades, and marks those trades as sent.
-    pub fn check_submission(&self, record: &Record, verdict: &mut Verdict) {
-        let Exchange::Trades { member, replica, trade_date, ref trades, ref answer, .. } =
-            record.exchange
-        else {
-            return;
-        };
-        let acks = answer.as_deref().unwrap_or_default();
-        if replica.is_some() {
-            let name = if answer.is_ok() { "probe_trades_applied" } else { "probe_trades_failed" };
-            verdict.add_count(name, 1);
-        } else if answer.is_ok() {
-            let is_answered = acks.len() == trades.len();
-            check!(verdict, Liveness, is_answered, "member {member}: trades got {answer:?}");
-            let latency_ms = record.end_us.saturating_sub(record.start_us) / 1000;
-            verdict.add_latency(ACK_LATENCY, latency_ms, trades.len() as u64);
-        }
-        let today = TradeDate::from_time_ms(self.genesis.time_ms);
-        let is_expired = trade_date.0 + self.genesis.parameters.retention_days < today.0;
-        for (row, (trade_id, terms)) in trades.iter().enumerate() {
-            // Two trades with one id conflict only if they share a party.
-            let related = self.trades.find_trades(trade_date, trade_id);
-            let mut related = related.filter(|trade| trade.has_party([member, terms.counterparty]));
-            let same = related.clone().find(|trade| trade.has_terms(member, *terms));
-            if same.is_none() {
-                let received = related
-                    .clone()
-                    .filter(|it| it.has_party([member; 2]) && it.get_submitter() != member);
-                received.for_each(|it| _ = self.disputed_trades.lock().insert((member, it.number)));
-            }
-
-            let (ack, mut acknowledged_us) = (acks.get(row).copied(), None);
-            let is_consistent = match ack {
-                None => true,
-                Some(TradeAck::Accepted(number) | TradeAck::Duplicate(number)) => {
-                    acknowledged_us = Some(record.end_us);
-                    !is_expired && same.is_some_and(|accepted| accepted.number == number)
-                }
-                Some(TradeAck::Rejected(rejection)) => {
-                    use TradeRejection::*;
-                    verdict.add_count(&format!("rejected.{rejection:?}"), 1);
-                    match rejection {
-                        ConflictingTerms | ConflictingTermsHeld => {
-                            verdict.add_count("conflicts", 1);
-                            related.next().is_some() && same.is_none()
-                        }
-                        DateOutsideWindow => is_expired,
-                        MemberSuspended | NoAgreement | AgreementLimitExceeded => {
-                            let rejections = &self.histories[member.to_index()].rejections;
-                            let logged = rejections.get(&hash_trade_id(trade_date, trade_id));
-                            logged.into_iter().flatten().any(|&(position, logged)| {
-                                logged == rejection
-                                    && self.find_restriction(member, terms.counterparty, position)
-                                        == Some(rejection)
-                            })
-                        }
-                        // No workload sends another invalid trade.
-                        _ => false,
-                    }
-                }
-            };
-            check!(
-                verdict,
-                TradeDurability,
-                is_consistent,
-                "member {member}: trade {trade_id} got {ack:?}, but its number in the history is {:?}",
-                same.map(|accepted| accepted.number)
-            );
-            // A rejection is final, so it does not explain a later acceptance.
-            let Some(accepted) = same.filter(|_| !matches!(ack, Some(TradeAck::Rejected(_))))
-            else {
-                continue;
-            };
-            accepted.mark_sent(acknowledged_us);
-            match ack {
-                // A probe's repeat of the same signed bytes gets the stored outcome.
-                Some(TradeAck::Accepted(_)) if replica.is_none() => {
-                    let is_first = accepted.mark_answered_as_new();
-                    check!(verdict, ExactlyOnce, is_first, "{trade_id} was answered as new twice");
-                }
-                Some(TradeAck::Duplicate(_)) => verdict.add_count("duplicates", 1),
-                _ => {}
-            }
-        }
-    }
-
-    /// Returns the rejection that suspensions and agreements allow for a new trade at `position`.
-    fn find_restriction(
-        &self,
-        submitter: MemberId,
-        counterparty: MemberId,
-        position: LogPosition,
-    ) -> Option<TradeRejection> {
-        let is_suspended = |party| {
-            let change = self.suspensions.iter().rfind(|it| it.0 < position && it.1 == party);
-            change.is_some_and(|it| it.2)
-        };
-        let mut agreements = self.histories[counterparty.to_index()].agreements.iter();
-        let agreement = agreements.rfind(|it| it.0 < position && it.1.submitter == submitter);
-        let limit = agreement.map(|it| it.1.limit).unwrap_or_default();
-        if is_suspended(submitter) || is_suspended(counterparty) {
-            Some(TradeRejection::MemberSuspended)
-        } else if limit.get_mode().is_none() {
-            Some(TradeRejection::NoAgreement)
-        } else {
-            limit.get_value().map(|_| TradeRejection::AgreementLimitExceeded)
-        }
-    }
-
-    pub(super) fn check_accepted_trades(&self, is_drained: bool, verdict: &mut Verdict) {
-        let pending_count = AtomicU64::new(0);
-        verdict.merge_all(self.trades.shards.par_iter().map(|shard| {
-            let mut verdict = Verdict::default();
-            for accepted in shard {
-                let (number, was_sent) = (
-                    accepted.number,
-                    accepted.was_sent() || self.lost_members.contains(&accepted.get_submitter()),
-                );
-                check!(
-                    verdict,
-                    TradeDurability,
-                    was_sent,
-                    "trade {number} was never sent, or was rejected"
-                );
-                let is_pending = accepted.get_final_status() == TradeStatus::Pending;
-                verdict.add_count("trades_pending", is_pending.into());
-                let parties = [accepted.buyer, accepted.seller];
-                if is_drained && !parties.iter().any(|party| self.lost_members.contains(party)) {
-                    let is_expected =
-                        !is_pending || pending_count.fetch_add(1, Relaxed) < self.uncured_count;
-                    check!(
-                        verdict,
-                        Liveness,
-                        is_expected,
-                        "trade {number} is still pending, and so are {} others",
-                        self.uncured_count
-                    );
-                }
-            }
-            verdict
-        }));
-    }
-
     /// A recovery blocks exactly the withdrawals that precede its `AllowWithdrawals`.
     fn check_recovery_withdrawals(&self, verdict: &mut Verdict) {
         let allowances = iter_applied_commands(&self.network_events)
@@ -187,7 +39,8 @@ impl Checker<'_> {
         for &(reset_index, position, is_blocked) in
             self.histories.iter().flat_map(|history| &history.recovery_withdrawals)
         {
-            let is_allowed = allowances.iter().any(|it| ((reset_index, 0)..position).contains(it));
+            let is_allowed = reset_index == 0
+                || allowances.iter().any(|it| ((reset_index, 0)..position).contains(it));
             let name = if is_blocked { "withdrawals_blocked" } else { "withdrawals_allowed" };
             verdict.add_count(name, 1);
             check!(
@@ -220,6 +73,9 @@ impl Checker<'_> {
                 }
                 Exchange::Command { member: Some(member), key, command, outcome } => {
                     let requests = requests.entry(*member).or_default();
+                    if let Some(key) = key {
+                        requests.add_period(key, record.start_us, record.end_us);
+                    }
                     match key.as_ref().and_then(|key| requests.outcomes_by_key.insert(key, outcome))
                     {
                         None => requests.count_command(command, outcome, 1),
@@ -230,6 +86,9 @@ impl Checker<'_> {
                             "member {member}: {command:?} got {first:?}, and its repeat {outcome:?}"
                         ),
                     }
+                }
+                Exchange::UncertainRequest { member, key } => {
+                    requests.entry(*member).or_default().add_period(key, record.start_us, u64::MAX);
                 }
                 Exchange::UncertainCommand { member, command, outcome } => {
                     verdict.add_count("uncertain_commands", 1);
@@ -264,24 +123,60 @@ impl Checker<'_> {
 }
 
 impl<'a> Requests<'a> {
+    fn add_period(&mut self, key: &str, start_us: u64, end_us: u64) {
+        let digest = RequestKey::new(key.as_bytes(), &()).key;
+        let period = self.periods_us.entry(digest).or_insert((start_us, end_us));
+        *period = (period.0.min(start_us), period.1.min(end_us));
+    }
+
     fn count_command(&mut self, command: &'a Command, outcome: &Outcome, count: i64) {
         self.surpluses.entry(encode(&(command, outcome))).or_insert((0, command)).0 += count;
     }
 
+    /// The ledger keeps the highest version of each setting. So a delayed request never overrides a later
+    /// one, provided that a request has a higher version than all that were answered before it was sent.
+    fn check_versions(&self, history: &MemberHistory, verdict: &mut Verdict) {
+        let executed = history.commands.iter().filter(|it| {
+            matches!(it.outcome, Outcome::Applied(_) | Outcome::Rejected(Rejection::Superseded))
+        });
+        let requests = executed.filter_map(|it| Some((it, *self.periods_us.get(&it.key?)?)));
+        let mut requests = Vec::from_iter(requests);
+        requests.sort_by_key(|(request, _)| request.version);
+        let mut last_start_us = 0;
+        for (HistoryCommand { command, version, .. }, (start_us, end_us)) in requests {
+            check!(
+                verdict,
+                CommandsOnce,
+                end_us >= last_start_us,
+                "{command:?} was answered at {end_us} us with version {version}, but a request of \
+                 {last_start_us} us has a lower one"
+            );
+            last_start_us = last_start_us.max(start_us);
+        }
+    }
+
     /// If the record `is_lost`, wholly or in part, the history may have commands that it lacks.
     fn check_history(mut self, history: &'a MemberHistory, is_lost: bool, verdict: &mut Verdict) {
+        self.check_versions(history, verdict);
         let is_same = sum_amounts(&history.deposits) == sum_amounts(&self.deposits);
         check!(verdict, CommandsOnce, is_same, "other deposits were credited than sent");
         // A node repeats a stop from before its first epoch, because earlier rules do not remember it.
-        let early_commands =
-            history.commands.iter().take_while(|it| !matches!(it.0, Command::ClaimEpoch { .. }));
-        let early_switch =
-            early_commands.filter(|it| matches!(it.0, Command::ReportFundingEnabled { .. })).last();
+        let early_commands = history
+            .commands
+            .iter()
+            .take_while(|it| !matches!(it.command, Command::ClaimEpoch { .. }));
+        let early_switch = early_commands
+            .filter(|it| matches!(it.command, Command::ReportFundingEnabled { .. }))
+            .last();
         self.switch_surpluses[0] += i64::from(matches!(
             early_switch,
-            Some((Command::ReportFundingEnabled { is_enabled: false }, ..))
+            Some(HistoryCommand {
+                command: Command::ReportFundingEnabled { is_enabled: false },
+                ..
+            })
         ));
-        for (command, outcome, has_key) in &history.commands {
+        for HistoryCommand { command, outcome, key, .. } in &history.commands {
+            let has_key = key.is_some();
             match command {
                 // A node sends these by itself.
                 Command::ReportReady
@@ -291,8 +186,7 @@ impl<'a> Requests<'a> {
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
                 // It is no answer to its key, so the member repeats it.
                 Command::Withdraw(_)
-                    if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {
-                }
+                    if has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {}
                 // A node sends this by itself while a conflicting row is queued.
                 Command::Instruct { instruction: Instruction::Hold, trades } if !has_key => {
                     verdict.add_count("queued_conflict_holds", 1);

@@ -10,7 +10,7 @@ use crate::{
     record::compute_checksum,
 };
 
-pub const SUMMARY_FORMAT_VERSION: u32 = 3;
+pub const SUMMARY_FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberSummary {
@@ -60,13 +60,11 @@ pub struct BatchSummary {
     /// The net of the batch's settled trades, and of its rolled ones.
     pub settled_net: AssetDigest,
     pub rolled_net: AssetDigest,
-    /// The net of the earlier trades among those.
-    pub earlier_net: AssetDigest,
-    /// The funding call's number of earlier trades, and their totals if it carried them.
-    pub earlier_count: u64,
-    pub carried: Option<CarriedTotals>,
-    /// The positions of the funding call, which omit carried trades.
+    /// The net of the trades that the funding call lists as its own, and the positions of that call.
+    pub called_net: AssetDigest,
     pub positions: AssetDigest,
+    /// The trades of this and earlier batches that the member's statements leave unsettled.
+    pub unsettled_count: u64,
     pub transfers_net: AssetDigest,
     pub sent_transfers: SetDigest,
     pub received_transfers: SetDigest,
@@ -79,6 +77,14 @@ pub struct BatchSummary {
     pub finality_us: u64,
     /// From the scheduled close until the member had verified its funding call.
     pub call_us: Option<u64>,
+}
+
+/// Returns the summary of `batch_id`, and first extends `batches` to it.
+pub(crate) fn get_batch(batches: &mut Vec<BatchSummary>, batch_id: BatchId) -> &mut BatchSummary {
+    if batches.len() < batch_id.to_index() {
+        batches.resize_with(batch_id.to_index(), BatchSummary::default);
+    }
+    &mut batches[batch_id.to_index() - 1]
 }
 
 impl MemberSummary {
@@ -96,27 +102,25 @@ impl MemberSummary {
 }
 
 impl BatchSummary {
-    /// Adds a trade of `member` that has `status` after this batch. `hash` is read only if it settled.
+    /// Adds a trade of `member` that has `status` after this batch, and in which the member has `net`.
+    /// `hash` is read only if it settled.
     #[inline]
-    pub(crate) fn add_outcome(
+    pub(super) fn add_outcome(
         &mut self,
         (member, batch_id): (MemberId, BatchId),
         trade: &Trade,
         status: TradeStatus,
-        hash: u64,
+        (hash, net): (u64, AssetDigest),
     ) {
         let is_buyer = trade.buyer == member;
-        if trade.number.batch_id() < batch_id && !matches!(status, TradeStatus::Cancelled(_)) {
-            self.earlier_net.add_trade(trade, member);
-        }
         if let TradeStatus::Settled(_) = status {
-            self.settled_net.add_trade(trade, member);
+            self.settled_net = self.settled_net + net;
             self.first_attempt_count += u64::from(is_buyer && trade.number.batch_id() == batch_id);
             return if is_buyer { self.bought.insert(hash) } else { self.sold.insert(hash) };
         }
         let is_cancelled = status != TradeStatus::Pending;
         if !is_cancelled {
-            self.rolled_net.add_trade(trade, member);
+            self.rolled_net = self.rolled_net + net;
         }
         self.cancelled_count += u64::from(is_buyer && is_cancelled);
         let digest =
@@ -138,9 +142,6 @@ impl BatchSummary {
         statement: &Statement,
         certificate: &Certificate,
     ) {
-        self.carried = call.carried.as_ref().map(|carried| carried.totals);
-        self.earlier_count =
-            self.carried.map_or_else(|| call.retried.iter().count() as u64, |it| it.trade_count);
         self.positions = call.positions.iter().map(|item| (item.asset, item.net)).collect();
         for &StatementTransfer { asset, counterparty, amount } in &statement.transfers {
             self.transfers_net.add_amount(asset, amount.into());

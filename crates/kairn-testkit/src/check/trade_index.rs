@@ -108,7 +108,7 @@ impl AcceptedTrade {
     }
 }
 
-/// Takes the trades of several replays at once.
+/// Takes the trades of several streams at once.
 pub struct TradeIndexBuilder {
     shards: Vec<Mutex<Vec<AcceptedTrade>>>,
 }

@@ -6,7 +6,7 @@ use kairn_member::MemberNode;
 use kairn_protocol::*;
 
 use super::{Fault, FaultKind};
-use crate::{DEALER, Stop, clock::sleep_ms, files::copy_files, member::Member};
+use crate::{DEALER, Exchange, Stop, clock::sleep_ms, files::copy_files, member::Member};
 
 impl Fault<'_> {
     /// Runs `strike` on each chosen member, with the exclusive use of its machines. A fault that runs
@@ -119,6 +119,9 @@ pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
             member.execute_command(&withdrawal, &key).await?;
             fault.driver.set_paused(host, false)
         };
+        member
+            .recorder
+            .record_event(Exchange::UncertainRequest { member: member.id, key: key.clone() });
         let stalled = async { Ok(first.execute_command(withdrawal.clone(), Some(&key)).await) };
         let _ = futures::try_join!(stalled, take_over)?;
         let result = first.execute_command(withdrawal.clone(), None).await;

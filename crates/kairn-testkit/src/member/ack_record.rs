@@ -7,8 +7,8 @@ use kairn_member::NewTrade;
 use kairn_protocol::*;
 use kairn_scenario::ScheduledTrade;
 
-use super::{AckTimeline, IntervalLatencies, LatencyTimeline, stream_record::get_batch};
-use crate::check::{BatchSummary, hash_trade, hash_trade_id};
+use super::{AckTimeline, IntervalLatencies, LatencyTimeline};
+use crate::check::{BatchSummary, get_batch, hash_trade, hash_trade_id};
 
 /// A set of trade numbers. A group's numbers are consecutive and take one range.
 #[derive(Default)]

@@ -280,6 +280,7 @@ impl Member {
         if let Some(client) = &self.direct_client {
             return self.execute_directly(command, client.reserve_sequences(1).await?).await;
         }
+        let start_us = self.recorder.get_time_us();
         let execute = |node: MemberNode| async move {
             loop {
                 match node.execute_command(command.clone(), Some(key)).await {
@@ -295,14 +296,15 @@ impl Member {
             Err(MemberError::Rejected(rejection)) => Outcome::Rejected(rejection),
             result => Outcome::Applied(result.with_context(|| format!("{command:?} failed"))?),
         };
-        Ok(self.record_command(Some(key.to_owned()), command.clone(), outcome))
+        Ok(self.record_command(start_us, Some(key.to_owned()), command.clone(), outcome))
     }
 
     /// Signs `command` of the probe member with `sequence`, and records its outcome.
     pub async fn execute_directly(&self, command: &Command, sequence: u64) -> Result<Outcome> {
         let client = self.direct_client.as_ref().context("only the probe member signs directly")?;
+        let start_us = self.recorder.get_time_us();
         let outcome = client.submit_without_timeout(self.sign_command(command, sequence)).await?;
-        Ok(self.record_command(None, command.clone(), outcome))
+        Ok(self.record_command(start_us, None, command.clone(), outcome))
     }
 
     pub fn sign_command(&self, command: &Command, sequence: u64) -> SignedCommand {
@@ -316,10 +318,16 @@ impl Member {
         )
     }
 
-    fn record_command(&self, key: Option<String>, command: Command, outcome: Outcome) -> Outcome {
+    fn record_command(
+        &self,
+        start_us: u64,
+        key: Option<String>,
+        command: Command,
+        outcome: Outcome,
+    ) -> Outcome {
         let exchange =
             Exchange::Command { member: Some(self.id), key, command, outcome: outcome.clone() };
-        self.recorder.record_event(exchange);
+        self.recorder.record_exchange(start_us, exchange);
         outcome
     }
 

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 
 use super::{Member, UnmatchedTrades, ack_record::NumberRanges};
 use crate::{
-    check::{AssetDigest, BatchSummary, hash_trade, hash_trade_id},
+    check::{
+        AssetDigest, BatchSummary, CalledTrades, OutcomeFold, get_batch, hash_trade, hash_trade_id,
+    },
     clock::RunClock,
     record::{Exchange, Recorder, compute_checksum, hash_command},
     run::EventSender,
@@ -42,16 +44,10 @@ pub(super) struct StreamRecord {
     pub cash_deposit_count: usize,
     pub batches: Vec<BatchSummary>,
     /// The trades of verified statements that `batches` does not include yet.
-    pub queued_trades: Vec<(BatchId, BatchTrades)>,
+    pub queued_trades: Vec<(BatchId, CalledTrades, BatchTrades)>,
+    pub outcomes: OutcomeFold,
     pub movements: AssetDigest,
     pub last_position: StreamPosition,
-}
-
-pub(super) fn get_batch(batches: &mut Vec<BatchSummary>, batch_id: BatchId) -> &mut BatchSummary {
-    if batches.len() < batch_id.to_index() {
-        batches.resize_with(batch_id.to_index(), BatchSummary::default);
-    }
-    &mut batches[batch_id.to_index() - 1]
 }
 
 fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
@@ -62,25 +58,20 @@ fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
 
 impl StreamRecord {
     fn record_queued_trades(&mut self) {
-        for (batch_id, trades) in std::mem::take(&mut self.queued_trades) {
+        for (batch_id, called, trades) in std::mem::take(&mut self.queued_trades) {
+            self.outcomes.start_batch(get_batch(&mut self.batches, batch_id), called);
             for (booked, outcome) in trades.iter() {
                 let status = match outcome {
                     TradeOutcome::Settled => TradeStatus::Settled(batch_id),
                     TradeOutcome::Cancelled => TradeStatus::Cancelled(batch_id),
                     TradeOutcome::Rolled(_) => TradeStatus::Pending,
                 };
-                let (trade, mut hash) = (booked.terms.to_trade(self.member, booked.number), 0);
-                if status != TradeStatus::Pending {
-                    hash = hash_booked_trade(&booked, self.member);
-                    get_batch(&mut self.batches, trade.number.batch_id()).finalised.insert(hash);
-                }
-                get_batch(&mut self.batches, batch_id).add_outcome(
-                    (self.member, batch_id),
-                    &trade,
-                    status,
-                    hash,
-                );
+                let (member, batches) = (self.member, &mut self.batches);
+                let trade = booked.terms.to_trade(member, booked.number);
+                let compute_hash = || hash_booked_trade(&booked, member);
+                self.outcomes.add_trade(batches, member, &trade, status, compute_hash);
             }
+            self.outcomes.finish_batch(get_batch(&mut self.batches, batch_id));
         }
     }
 
@@ -89,6 +80,13 @@ impl StreamRecord {
             Outcome::Applied(Receipt::Trades(acks)) => {
                 for ack in acks.iter() {
                     if let TradeAck::Accepted(number) = ack {
+                        self.own_numbers.insert(number);
+                    }
+                }
+            }
+            Outcome::Applied(Receipt::Rows(results)) => {
+                for result in results.iter() {
+                    if let Ok(RowResult::Accepted { number, .. }) = result {
                         self.own_numbers.insert(number);
                     }
                 }
@@ -209,6 +207,10 @@ impl Observer for StreamObserver {
     fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
         let (member, certificate) = (self.member, &settled.certified.certificate);
         let BatchResult { batch_id, close_time_ms, .. } = certificate.result;
+        let copy_trades = || {
+            let called = CalledTrades::new(settled.call, certificate.result.rules());
+            (batch_id, called, settled.trades.clone())
+        };
         self.record_once(log_index, |record| {
             let batch = get_batch(&mut record.batches, batch_id);
             if let Some(clock) = record.clock {
@@ -216,13 +218,13 @@ impl Observer for StreamObserver {
                 batch.finality_us = clock.measure_finality_us(close_time_ms);
             }
             batch.add_statement(member, settled.call, settled.statement, certificate);
-            record.queued_trades.push((batch_id, settled.trades.clone()));
+            record.queued_trades.push(copy_trades());
             CHECK_QUEUE.send(self.record.clone()).expect("the checking thread never ends");
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
         });
         if self.recorder.is_enabled() {
             let trade_checksum = self.is_detailed.then(|| {
-                let queued_trades = vec![(batch_id, settled.trades.clone())];
+                let queued_trades = vec![copy_trades()];
                 let mut record = StreamRecord { member, queued_trades, ..Default::default() };
                 record.record_queued_trades();
                 get_batch(&mut record.batches, batch_id).hash_outcomes()

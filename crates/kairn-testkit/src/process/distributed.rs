@@ -349,16 +349,16 @@ pub async fn merge_run(
     missing.truncate(if missing.len() <= limits.max_lost_members { missing.len() } else { 0 });
     ensure!(missing.is_empty() || last_batch >= BatchId::FIRST, "no member has a summary");
     let log_index = monitor.client.get_identity().await?.log_index;
-    let replay_stream = async |member: MemberId| {
+    let read_stream = async |member: MemberId| {
         let (mut stream, mut pages) = (monitor.client.subscribe(member.into(), 0), Vec::new());
         while stream.cursor() < log_index {
             pages.push(stream.next_page().await?.frames);
         }
-        tokio::task::spawn_blocking(move || LostMember::replay_stream(member, pages)).await?
+        tokio::task::spawn_blocking(move || LostMember::read_stream(member, pages)).await?
     };
-    let mut replays = stream::iter(missing).map(replay_stream).buffered(MAX_CONCURRENT_READS);
+    let mut streams = stream::iter(missing).map(read_stream).buffered(MAX_CONCURRENT_READS);
     let mut lost = LostMembers::default();
-    while let Some(member) = replays.try_next().await? {
+    while let Some(member) = streams.try_next().await? {
         summaries.push(lost.rebuild_summary(network_id, plan, member, last_batch));
     }
     let mut report =

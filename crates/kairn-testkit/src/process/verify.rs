@@ -19,8 +19,11 @@ use tokio::runtime::Handle;
 
 use super::{LossLimits, NetworkLayout};
 use crate::{
-    RunPlan, Verdict, WorkloadKind, check::Checker, files::find_files, record::*,
-    run::ReplicaMonitor,
+    AuditMode, RunPlan, Verdict, WorkloadKind,
+    check::{Checker, check_audit},
+    files::find_files,
+    record::*,
+    run::{ReplicaMonitor, audit_history},
 };
 
 const RECORD_PREFIX: &str = "record-";
@@ -28,7 +31,7 @@ const RECORD_SUFFIX: &str = ".bin";
 
 /// The limit for all replicas to answer one round of reads.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
-/// A replay first waits for its stream, so one thread per core would leave cores idle.
+/// A thread first waits for its stream, so one thread per core would leave cores idle.
 const THREADS_PER_CORE: usize = 2;
 
 /// A period throughout which a replica could exchange nothing with a majority.
@@ -79,6 +82,7 @@ pub async fn verify_run(
     record_directory: &Path,
     isolations: Vec<Isolation>,
     limits: LossLimits,
+    audit_mode: AuditMode,
 ) -> Result<Verdict> {
     let files = find_files(record_directory, RECORD_PREFIX, RECORD_SUFFIX)?;
     let workload = plan.get_workload().context("the plan is not a generated workload")?;
@@ -107,18 +111,28 @@ pub async fn verify_run(
     let batch_id = limit_reads(monitor.read_final_state(member_count)).await??;
     monitor.recorder.record_event(Exchange::Finished { batch_id, is_drained });
 
+    let is_audited = audit_mode.includes(plan.count_trades());
     let thread_count = THREADS_PER_CORE * std::thread::available_parallelism()?.get();
     let (pool, runtime) =
         (rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?, Handle::current());
     let check = move || {
         pool.install(|| {
             let max_lost_count = limits.max_lost_members;
-            check_files(&files, &monitor, member_count, max_lost_count, uncured_count, &runtime)
+            check_files(
+                &files,
+                &monitor,
+                member_count,
+                max_lost_count,
+                uncured_count,
+                is_audited,
+                &runtime,
+            )
         })
     };
     let (mut verdict, has_probes) = tokio::task::spawn_blocking(check).await??;
     verdict.unchecked.extend(lost_replicas);
     let gaps = [
+        (!is_audited, "that the history follows the rules (no audit)"),
         (!has_probes, "reads during the run (no record of `load probe`)"),
         (isolations.is_empty(), "MinorityRefusal (no --isolated period)"),
         (!is_drained, "that every trade settles (cash stays scarce, or no record of `load drain`)"),
@@ -151,6 +165,7 @@ fn check_files(
     member_count: usize,
     max_lost_count: usize,
     uncured_count: u64,
+    is_audited: bool,
     runtime: &Handle,
 ) -> Result<(Verdict, bool)> {
     let through_index = runtime.block_on(monitor.client.get_identity())?.log_index;
@@ -167,8 +182,13 @@ fn check_files(
         Ok(pages)
     };
     let (genesis, mut verdict) = (&monitor.endpoint.network.genesis, Verdict::default());
-    let mut checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
+    let mut checker = Checker::read_streams(genesis, member_count, read_stream, &mut verdict)?;
     checker.uncured_count = uncured_count;
+    if is_audited {
+        let reports = checker.get_reports();
+        let result = runtime.block_on(audit_history(monitor, reports.len() as u64))?;
+        check_audit(&result.map(|(summary, _)| summary), reports, &mut verdict);
+    }
 
     // Of the trades, only one of each member is kept, to be read from every replica.
     let state = Mutex::new((verdict, Vec::new(), HashMap::new()));

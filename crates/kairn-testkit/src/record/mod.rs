@@ -80,6 +80,9 @@ pub enum Exchange {
     /// The checker's form of a `Command` without a key that was answered between the start of a backup
     /// and its restore. No repeat can show whether the backup has it.
     UncertainCommand { member: MemberId, command: Command, outcome: Outcome },
+    /// An attempt of a `Command` with a key, of which only the start counts: its node was replaced, or a
+    /// restore abandoned its answer.
+    UncertainRequest { member: MemberId, key: String },
 }
 
 /// A record holds this instead of a large value that the replicas also store.
@@ -94,7 +97,7 @@ pub fn hash_command(log_index: LogIndex, recorded: &RecordedCommand) -> u128 {
 }
 
 /// Returns the frames of `page` up to and including the log index `through_index`.
-fn truncate_page(page: &Bytes, through_index: LogIndex) -> Bytes {
+pub(crate) fn truncate_page(page: &Bytes, through_index: LogIndex) -> Bytes {
     let (mut remainder, mut length) = (&page[..], 0);
     while let Ok(EventFrame { log_index, .. }) = decode_next(&mut remainder)
         && log_index <= through_index

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kairn_audit::{AuditError, Auditor};
+use kairn_audit::{AuditSummary, Auditor};
 use kairn_platform::Threading;
 use kairn_protocol::{BatchId, BatchTimings, BatchView, ReplicaId, TradeAck};
 
@@ -23,6 +23,12 @@ pub enum AuditMode {
     Auto,
     Always,
     Never,
+}
+
+impl AuditMode {
+    pub(crate) fn includes(self, trade_count: u64) -> bool {
+        self == Self::Always || (self == Self::Auto && trade_count <= MAX_AUTO_AUDIT_TRADES)
+    }
 }
 
 pub struct RunResult {
@@ -94,23 +100,19 @@ pub async fn check_run(
             "{count} trades settled in their first batch, but {expected} were funded"
         );
     }
-    report.is_audited = options.audit_mode == AuditMode::Always
-        || (options.audit_mode == AuditMode::Auto && report.accepted <= MAX_AUTO_AUDIT_TRADES);
+    report.is_audited = options.audit_mode.includes(report.accepted);
     if report.is_audited {
         let batch_count = evidence.reports.len() as u64;
         options.report_step(format!("auditing {batch_count} batches from the signed commands"));
-        // A violation fails the check. Any other error means that the audit could not run.
-        let audited = match audit_history(monitor, batch_count).await.map_err(|it| it.downcast()) {
-            Ok(counts) => Ok(counts),
-            Err(Ok(AuditError::Violation(violation))) => Err(violation.to_string()),
-            Err(error) => return Err(error?.into()),
-        };
+        let result = audit_history(monitor, batch_count).await?;
+        check_audit(&result.clone().map(|it| it.0), &evidence.reports, &mut verdict);
+        let counts = result.ok().map(|(summary, accepted)| (accepted, summary.settled));
         let expected = (report.accepted, report.settled + report.cancelled);
         check!(
             verdict,
             Audit,
-            audited == Ok(expected),
-            "it returns {audited:?}, expected {expected:?} accepted and ended trades"
+            counts.is_none_or(|counts| counts == expected),
+            "it counts {counts:?} accepted and ended trades, expected {expected:?}"
         );
     }
     report.failures = verdict.list_violations();
@@ -176,8 +178,12 @@ async fn fetch_views(
     views
 }
 
-/// Recomputes the first `batch_count` batches, and returns their accepted and ended trades.
-async fn audit_history(monitor: &ReplicaMonitor, batch_count: u64) -> Result<(u64, u64)> {
+/// Recomputes the first `batch_count` batches. Beside the totals, it returns the number of trades that
+/// those batches accepted.
+pub async fn audit_history(
+    monitor: &ReplicaMonitor,
+    batch_count: u64,
+) -> Result<AuditResult<(AuditSummary, u64)>> {
     let environment = &monitor.endpoint.environment;
     let (mut auditor, mut accepted_count) = (Auditor::new(&monitor.endpoint.network.genesis), 0);
     if environment.threading == Threading::Threads {
@@ -196,7 +202,11 @@ async fn audit_history(monitor: &ReplicaMonitor, batch_count: u64) -> Result<(u6
         let audit = environment.run_blocking(move || (auditor.audit_chunk(&pages), auditor));
         let result;
         ((result, auditor), next_pages) = futures::join!(audit, read_pages(batch + 1));
-        accepted_count += result?.new_count;
+        match convert_audit_result(result)? {
+            Ok(summary) => accepted_count += summary.new_count,
+            Err(violation) => return Ok(Err(violation)),
+        }
     }
-    Ok((accepted_count, environment.run_blocking(|| auditor.finish()).await?.summary.settled))
+    let result = environment.run_blocking(|| auditor.finish()).await;
+    convert_audit_result(result.map(|report| (report.summary, accepted_count)))
 }

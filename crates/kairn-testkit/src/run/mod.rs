@@ -12,7 +12,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 pub use cluster::Cluster;
-pub use evidence::{AuditMode, RunResult, check_run};
+pub use evidence::{AuditMode, RunResult, audit_history, check_run};
 use futures::{
     FutureExt,
     future::{try_join_all, try_join5},

@@ -89,6 +89,17 @@ fn delay_reads(is_selected: fn(&Query) -> bool) -> Corruption {
     })
 }
 
+fn reverse_command_times() -> Corruption {
+    Box::new(|records| {
+        for record in
+            records.iter_mut().filter(|it| matches!(it.exchange, Exchange::Command { .. }))
+        {
+            (record.start_us, record.end_us) =
+                (u64::MAX - record.end_us, u64::MAX - record.start_us);
+        }
+    })
+}
+
 fn remove_records(is_selected: fn(&Exchange) -> bool) -> Corruption {
     Box::new(move |records| records.retain(|record| !is_selected(&record.exchange)))
 }
@@ -102,11 +113,11 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("trades applied twice", ExactlyOnce, repeat_events(2, is_trade_group)),
         ("duplicates answered as new", ExactlyOnce, corrupt!(edit_exchanges, Exchange::Trades { answer: Ok(acks), .. } =>
             acks.iter_mut().for_each(|ack| if let TradeAck::Duplicate(number) = *ack { *ack = TradeAck::Accepted(number) }))),
-        ("settled trades retried", ExactlyOnce, edit_statements(|statement| statement.rolled.clear())),
+        ("settled trades retried", Audit, edit_statements(|statement| statement.rolled.clear())),
         ("rolled trades cancelled", ExactlyOnce, edit_statements(|statement| statement.cancelled = statement.retried.clone())),
-        ("rolled trades dropped", Liveness, corrupt!(edit_events, FundingCalled(call) => call.retried = Default::default())),
-        ("a backlog that no batch carries", Liveness, corrupt!(edit_events, FundingCalled(call) => (call.retried, call.carried) = Default::default())),
-        ("a retried trade outside the batch", FrozenPositions, edit_statements(|statement| statement.retried.push(TradeNumber::new(BatchId(999), 0)))),
+        ("rolled trades dropped", Audit, corrupt!(edit_events, FundingCalled(call) => call.retried = Default::default())),
+        ("a backlog that no batch carries", Audit, corrupt!(edit_events, FundingCalled(call) => (call.retried, call.carried) = Default::default())),
+        ("a retried trade outside the batch", ExactlyOnce, edit_statements(|statement| statement.retried.push(TradeNumber::new(BatchId(999), 0)))),
         ("wrong positions", FrozenPositions, corrupt!(edit_events, FundingCalled(call) => call.positions.pop())),
         ("other positions on a replica", FrozenPositions, corrupt!(edit_answers, Answer::Batch(Some(view)) => view.positions_digest = Digest::ZERO)),
         ("delivery without payment", Atomicity, edit_statements(|statement| statement.transfers.retain(|transfer| transfer.asset != AssetId::CASH))),
@@ -120,12 +131,12 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("lost deposits", Balances, repeat_events(0, |event| matches!(event, Deposited(_)))),
         ("deposits credited twice", CommandsOnce, repeat_events(2, |event| matches!(event, Deposited(_)))),
         ("withdrawals applied twice", CommandsOnce, repeat_events(2, |event| is_command(event, |command| matches!(command, Command::Withdraw(_))))),
-        ("debits without a standing cap", Authorisation, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::Authorise(_))))),
-        ("debits without a batch cap", Authorisation, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::AuthoriseBatch(_))))),
+        ("debits without a standing cap", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::Authorise(_))))),
+        ("debits without a batch cap", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::AuthoriseBatch(_))))),
         ("caps that nobody granted", Authorisation, corrupt!(edit_exchanges, Exchange::FundingDecision { checksum, .. } => *checksum ^= 1)),
         ("unbounded exclusion", Exclusion, corrupt!(edit_events, BatchSettled(report) => report.counts.exclusion_rounds = 18)),
-        ("rolls without exclusion", Exclusion, corrupt!(edit_events, BatchSettled(report) => report.exclusions.clear())),
-        ("held trades settled", Exclusion, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::Release { .. })))),
+        ("rolls without exclusion", Audit, corrupt!(edit_events, BatchSettled(report) => report.exclusions.clear())),
+        ("held trades settled", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::Release { .. })))),
         ("stale accounts", LinearizableReads, delay_reads(|query| matches!(query, Query::Account { .. }))),
         ("stale trade statuses", LinearizableReads, delay_reads(|query| matches!(query, Query::Trade { .. }))),
         ("acknowledged trades not found", LinearizableReads, corrupt!(edit_answers, Answer::Trade(view) => *view = None)),
@@ -138,22 +149,25 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("a statement for another call", FrozenPositions, edit_statements(|statement| statement.call_digest = Digest::ZERO)),
         ("another statement at the member", OrderedFinality, corrupt!(edit_exchanges, Exchange::Booked { checksum, .. } => *checksum ^= 1)),
         ("a batch that no member booked", OrderedFinality, remove_records(|exchange| matches!(exchange, Exchange::Booked { batch_id: BatchId(3), .. }))),
-        ("closes off the schedule", OrderedFinality, corrupt!(edit_events, BatchSettled(report) => report.certificate.result.close_time_ms += 1)),
+        ("closes off the schedule", Audit, corrupt!(edit_events, BatchSettled(report) => report.certificate.result.close_time_ms += 1)),
         ("a ledger that is a day ahead", OrderedFinality, corrupt!(edit_events, BatchSettled(report) => report.certificate.result.close_time_ms += DAY_MS)),
         ("a backlog that the network forgot", ExactlyOnce, corrupt!(edit_events, BatchSettled(report) => report.counts.backlog_count = 0)),
         ("wrong books", Balances, corrupt!(edit_exchanges, Exchange::Books { holdings, .. } => holdings[0].balance += 1)),
-        ("trades without an agreement", Authorisation, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::SetAgreements(_))))),
+        ("trades without an agreement", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::SetAgreements(_))))),
         ("debits above the daily limit", Authorisation, corrupt!(edit_exchanges, Exchange::FundingLimits { daily_cash, .. } => *daily_cash = Some(0))),
         ("a stop that nobody requested", CommandsOnce, remove_records(|exchange| matches!(exchange, Exchange::FundingSwitch { .. }))),
-        ("a late command that applies", CommandsOnce, corrupt!(edit_events, CommandRecorded(recorded) =>
+        ("a late command that applies", Audit, corrupt!(edit_events, CommandRecorded(recorded) =>
             if recorded.outcome == Outcome::Rejected(Rejection::Superseded) { recorded.outcome = Outcome::Applied(Receipt::Done) })),
+        ("a later request with a lower version", CommandsOnce, reverse_command_times()),
+        ("a wrong available balance", Balances, corrupt!(edit_events, CommandRecorded(recorded) =>
+            if let Outcome::Rejected(Rejection::InsufficientBalance { available }) = &mut recorded.outcome { *available += 1 })),
         ("one key with several outcomes", CommandsOnce, corrupt!(edit_exchanges, Exchange::Command { key: Some(key), .. } => key.clear())),
-        ("conflicts that hold nothing", Authorisation, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
+        ("conflicts that hold nothing", Audit, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
             acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::ConflictingTerms)) })),
         ("rows withdrawn without the flag", TradeDurability, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
             acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::Withdrawn)) })),
         ("another history on a replica", IdenticalStreams, corrupt!(edit_exchanges, Exchange::HistoryCopy { replica: ReplicaId(2), checksum, .. } => *checksum ^= 1)),
-        ("a covered member excluded", Exclusion, corrupt!(edit_events, BatchSettled(report) =>
+        ("a covered member excluded", Audit, corrupt!(edit_events, BatchSettled(report) =>
             report.exclusions.push(kairn_protocol::Exclusion { member: MemberId(9), round: 1, asset: AssetId::CASH, shortfall: 1 }))),
         ("another stream on a replica", IdenticalStreams, corrupt!(edit_exchanges, Exchange::StreamCopy { replica: ReplicaId(2), checksum, .. } => *checksum ^= 1)),
         ("a missing member record", Liveness, remove_records(|exchange| matches!(exchange, Exchange::Books { member: MemberId(3), .. }))),
@@ -170,8 +184,8 @@ const SUMMARY_CORRUPTIONS: &[(&str, Guarantee, SummaryCorruption)] = &[
     ("trades both settled and pending", ExactlyOnce, |it| it.summaries[0].batches[0].pending.insert(1)),
     ("trades received under another id", TradeDurability, |it| it.summaries[0].batches[0].received.insert(1)),
     ("a wrong net", FrozenPositions, |it| it.summaries[0].batches[0].positions.add_amount(AssetId(1), 1)),
-    ("a wrong net of carried trades", FrozenPositions, |it| it.summaries[0].batches[0].carried.get_or_insert_default().cash += 1),
-    ("a trade that one party carries", ExactlyOnce, |it| it.summaries[0].batches[0].earlier_count += 1),
+    ("a wrong net of the called trades", FrozenPositions, |it| it.summaries[0].batches[0].called_net.add_amount(AssetId::CASH, 1)),
+    ("a trade that one party leaves unsettled", ExactlyOnce, |it| it.summaries[0].batches[0].unsettled_count += 1),
     ("delivery without payment", Atomicity, |it| it.summaries[0].batches[0].transfers_net.add_amount(AssetId::CASH, 1)),
     ("a transfer without a receiver", Atomicity, |it| it.summaries[0].batches[0].received_transfers.insert(1)),
     ("parties that settled different trades", Atomicity, |it| it.summaries[0].batches[0].sold.insert(1)),

@@ -105,6 +105,9 @@ enum Step {
         /// majority in both directions. May be repeated
         #[arg(long, value_name = "REPLICA:START_MS:END_MS")]
         isolated: Vec<Isolation>,
+        /// When to recompute the whole history. No other check of this command knows the rules
+        #[arg(long, default_value = "always", value_name = "WHEN")]
+        audit: kairn_testkit::AuditMode,
         #[command(flatten)]
         limits: LossLimits,
     },
@@ -169,10 +172,10 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
             let (plan, duration) = (load_plan(layout.get_root())?, Duration::from_secs(seconds));
             block_on(probe_run(&layout, &plan, &output_directory, duration))
         }
-        Step::Verify { records, network, isolated, limits } => {
+        Step::Verify { records, network, isolated, audit, limits } => {
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let verdict = block_on(verify_run(&layout, &plan, &records, isolated, limits))?;
+            let verdict = block_on(verify_run(&layout, &plan, &records, isolated, limits, audit))?;
             output.print(&verdict.summarise(), || verdict.to_string())?;
             let violated = verdict.list_violated();
             anyhow::ensure!(violated.is_empty(), "violated guarantees: {violated:?}");

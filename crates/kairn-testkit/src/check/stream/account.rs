@@ -1,4 +1,4 @@
-//! The model of one member's account.
+//! The holdings of one member's account, as its stream states them.
 
 use std::{
     collections::BTreeMap,
@@ -34,7 +34,7 @@ fn compute_hash(value: impl Hash) -> u64 {
 
 /// Signed, so that a wrong history shows as a negative number and not as an overflow.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct ModelHolding {
+pub struct SignedHolding {
     pub balance: i128,
     pub reserved: i128,
     pub standing_cap: i128,
@@ -42,7 +42,7 @@ pub struct ModelHolding {
 
 #[derive(Default)]
 pub struct Account {
-    holdings: FxHashMap<AssetId, ModelHolding>,
+    holdings: FxHashMap<AssetId, SignedHolding>,
     /// The sum of the hashes of the non-zero holdings.
     pub fingerprint: u64,
 }
@@ -51,16 +51,16 @@ impl Account {
     pub fn from_holdings(holdings: &[Holding]) -> Self {
         let mut account = Self::default();
         for holding in holdings {
-            account.update_holding(holding.asset, |model| {
-                model.balance += i128::from(holding.balance);
-                model.reserved += i128::from(holding.reserved);
-                model.standing_cap += i128::from(holding.standing_cap);
+            account.update_holding(holding.asset, |sum| {
+                sum.balance += i128::from(holding.balance);
+                sum.reserved += i128::from(holding.reserved);
+                sum.standing_cap += i128::from(holding.standing_cap);
             });
         }
         account
     }
 
-    pub fn get_holding(&self, asset: AssetId) -> ModelHolding {
+    pub fn get_holding(&self, asset: AssetId) -> SignedHolding {
         self.holdings.get(&asset).copied().unwrap_or_default()
     }
 
@@ -70,9 +70,9 @@ impl Account {
         }
     }
 
-    pub fn update_holding(&mut self, asset: AssetId, update: impl FnOnce(&mut ModelHolding)) {
-        let hash_holding = |holding: &ModelHolding| {
-            if *holding == ModelHolding::default() { 0 } else { compute_hash((asset, holding)) }
+    pub fn update_holding(&mut self, asset: AssetId, update: impl FnOnce(&mut SignedHolding)) {
+        let hash_holding = |holding: &SignedHolding| {
+            if *holding == SignedHolding::default() { 0 } else { compute_hash((asset, holding)) }
         };
         let holding = self.holdings.entry(asset).or_default();
         self.fingerprint = self.fingerprint.wrapping_sub(hash_holding(holding));
