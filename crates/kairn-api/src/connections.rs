@@ -170,6 +170,10 @@ pub struct Slot<K: Copy + Ord> {
 }
 
 impl<K: Copy + Ord> Slot<K> {
+    pub fn is_evicted(&self) -> bool {
+        self.eviction.is_cancelled()
+    }
+
     pub fn set_key(&self, key: K) {
         let owner = self.table.find_registered_owner(Some(key));
         let is_limited =

@@ -1,6 +1,10 @@
 //! Serves the requests of one connection, and bounds the time and memory that it can take.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{Router, http::Request};
 use hyper::{server::conn::http1, service::service_fn};
@@ -8,7 +12,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use kairn_api::Slot;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::Notify,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 use tokio_io_timeout::TimeoutStream;
@@ -28,15 +32,30 @@ pub(crate) const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 /// The extension through which a request reaches its connection.
 #[derive(Clone)]
-pub(crate) struct ConnectionHandle(Arc<Slot<()>>);
+pub(crate) struct ConnectionHandle(Arc<ConnectionState>);
+
+struct ConnectionState {
+    slot: Slot<()>,
+    /// One permit for each authenticated connection of the server.
+    permits: Arc<Semaphore>,
+    permit: OnceLock<OwnedSemaphorePermit>,
+}
 
 impl ConnectionHandle {
-    pub fn new(slot: Slot<()>) -> Self {
-        Self(Arc::new(slot))
+    pub fn new(slot: Slot<()>, permits: Arc<Semaphore>) -> Self {
+        Self(Arc::new(ConnectionState { slot, permits, permit: OnceLock::new() }))
     }
 
-    pub fn mark_authenticated(&self) {
-        self.0.set_key(());
+    /// Protects the connection from eviction. If it returns false, the server has too many authenticated
+    /// connections, and the caller must refuse the request.
+    pub fn mark_authenticated(&self) -> bool {
+        let ConnectionState { slot, permits, permit } = &*self.0;
+        if permit.get().is_none() {
+            let Ok(acquired) = permits.clone().try_acquire_owned() else { return false };
+            permit.get_or_init(|| acquired);
+            slot.set_key(());
+        }
+        !slot.is_evicted()
     }
 }
 

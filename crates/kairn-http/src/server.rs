@@ -16,6 +16,7 @@ use kairn_api::{
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
@@ -31,13 +32,14 @@ use crate::{
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
-const MAX_CONNECTIONS: usize = 512;
+const DEFAULT_MAX_CONNECTIONS: usize = 512;
 /// The largest body that an extractor buffers. A handler that streams its body sets its own limit.
 const MAX_BUFFERED_BODY_BYTES: usize = 512 << 10;
 
 pub struct Server {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    max_connections: usize,
 }
 
 impl Server {
@@ -54,20 +56,28 @@ impl Server {
         let listener = bind_tcp_listener(address)
             .with_context(|| format!("cannot listen on {address} ({table_name}.listen_address)"))?;
         tracing::info!(url = config.format_url(), "the {table_name} listens");
-        Ok(Self { listener, tls })
-    }
-
-    /// Serves HTTP/1.1 until the future is dropped. At the limit of connections, a new one displaces
-    /// the oldest that has not passed [`crate::require_token`].
-    pub async fn serve(self, router: Router) -> std::io::Result<()> {
-        let router = add_middleware(router);
         // A replica's gRPC server may take three quarters of the descriptors, and a node stops if it
         // cannot open a file.
-        let max_connections = (get_descriptor_limit() / 16).min(MAX_CONNECTIONS);
-        let table = ConnectionTable::new(max_connections, Arc::new(|()| true));
+        let max_connections = (get_descriptor_limit() / 16).min(DEFAULT_MAX_CONNECTIONS);
+        Ok(Self { listener, tls, max_connections })
+    }
+
+    /// Sets the limit on authenticated connections, for a process that has no other server. It is at most
+    /// half of the limit on open files.
+    pub fn with_max_connections(self, max_connections: usize) -> Self {
+        Self { max_connections: max_connections.min(get_descriptor_limit() / 2), ..self }
+    }
+
+    /// Serves HTTP/1.1 until the future is dropped. A connection that has passed [`crate::require_token`]
+    /// is never evicted. The others have a quarter as many slots again, in which a new one evicts the oldest.
+    pub async fn serve(self, router: Router) -> std::io::Result<()> {
+        let router = add_middleware(router);
+        let permits = Arc::new(Semaphore::new(self.max_connections));
+        let slot_count = self.max_connections + self.max_connections / 4 + 1;
+        let table = ConnectionTable::new(slot_count, Arc::new(|()| true));
         let serve = |stream: TcpStream, slot| {
             let (router, tls) = (router.clone(), self.tls.clone());
-            let handle = Some(ConnectionHandle::new(slot));
+            let handle = Some(ConnectionHandle::new(slot, permits.clone()));
             async move {
                 stream.set_nodelay(true)?;
                 let Some(tls) = tls else { return serve_requests(stream, router, handle).await };
@@ -132,9 +142,63 @@ async fn add_headers(mut response: Response) -> Response {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, os::unix::fs::PermissionsExt};
+    use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt};
+
+    use axum::routing::post;
+    use kairn_platform::Environment;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::{Token, require_token};
+
+    /// Returns a connection on which a request is in progress, or the response that refused it.
+    async fn start_request(address: SocketAddr, token: &str) -> Result<TcpStream, String> {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let head = format!(
+            "POST / HTTP/1.1\r\nAuthorization: Bearer {token}\r\nExpect: 100-continue\r\n\
+             Connection: close\r\nContent-Length: 2\r\n\r\n"
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).await.unwrap();
+        match &status == b"HTTP/1.1 100" {
+            true => Ok(stream),
+            false => Err(String::from_utf8_lossy(&status).into_owned()),
+        }
+    }
+
+    #[tokio::test]
+    async fn connection_beyond_the_limit_is_refused_and_interrupts_no_request() {
+        const MAX_CONNECTIONS: usize = 40;
+        let directory = tempfile::tempdir().unwrap();
+        let token_file = directory.path().join("token");
+        let token = Token::load_or_create(&token_file, &Environment::from_system()).unwrap();
+        let router = Router::new()
+            .route("/", post(async |body: String| body))
+            .route_layer(middleware::from_fn_with_state(token, require_token));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let server = Server { listener, tls: None, max_connections: MAX_CONNECTIONS };
+        tokio::spawn(server.serve(router));
+
+        let token = kairn_api::load_secret(&token_file).unwrap();
+        let (mut requests, mut idle_streams) = (Vec::new(), Vec::new());
+        for _ in 0..MAX_CONNECTIONS {
+            requests.push(start_request(address, &token).await.unwrap());
+        }
+        for _ in 0..MAX_CONNECTIONS {
+            idle_streams.push(TcpStream::connect(address).await.unwrap());
+            assert_eq!(start_request(address, &token).await.unwrap_err(), "HTTP/1.1 503");
+        }
+        for mut stream in requests {
+            stream.write_all(b"ok").await.unwrap();
+            let mut response = String::new();
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(response.ends_with("\r\n\r\nok"), "{response}");
+        }
+        let reconnect = async { while start_request(address, &token).await.is_err() {} };
+        timeout(IDLE_TIMEOUT, reconnect).await.expect("a closed connection keeps its permit");
+    }
 
     #[test]
     fn tls_key_that_all_users_can_read_is_refused() {

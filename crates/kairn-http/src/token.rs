@@ -47,17 +47,23 @@ impl Token {
     }
 }
 
-/// The middleware, for `from_fn_with_state`, that answers 401 to a request without `token`.
+/// The middleware, for `from_fn_with_state`, that answers 401 to a request without `token`, and 503 to one on a
+/// connection beyond the server's limit.
 pub async fn require_token(State(token): State<Token>, request: Request, next: Next) -> Response {
     let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let credentials = value.and_then(|value| value.split_once(' '));
     if credentials
         .is_some_and(|(scheme, text)| scheme.eq_ignore_ascii_case("Bearer") && token.matches(text))
     {
-        if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
-            connection.mark_authenticated();
+        if request.extensions().get().is_none_or(ConnectionHandle::mark_authenticated) {
+            return next.run(request).await;
         }
-        return next.run(request).await;
+        let body = serde_json::json!({
+            "code": "unavailable",
+            "message": "the server has reached its limit on connections; the request changed nothing",
+        });
+        let headers = [(header::CONNECTION, "close"), (header::RETRY_AFTER, "1")];
+        return (StatusCode::SERVICE_UNAVAILABLE, headers, Json(body)).into_response();
     }
     let body = serde_json::json!({
         "code": "unauthenticated",

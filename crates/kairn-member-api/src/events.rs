@@ -10,17 +10,8 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use kairn_member::{
-    BookedTrade, BooksError, MemberNode,
-    books::SignerHistory,
-    read_confirmed_page,
-    statement::{describe_transfers, views::describe_roll_reason},
-};
-use kairn_protocol::{
-    AssetAmount, Command, Digest, Event, Instruction, LogIndex, MemberId, Outcome, Receipt,
-    RecordedCommand, Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
-    decode_events,
-};
+use kairn_member::{BooksError, MemberNode, books::SignerHistory, read_confirmed_page};
+use kairn_protocol::{Event, LogIndex, MemberId, decode_events};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -29,13 +20,16 @@ use super::{
     carried_positions::find_full_positions,
     cursor::Cursor,
     error::{ApiError, Query},
+    event_views::{CheckedEvent, count_items, describe_event},
     freshness::run_until_stopped,
-    names::{Names, describe_numbers},
     state::{ApiState, NETWORK_TIMEOUT},
-    types::{EventPage, EventView, InstructionKind, RolledTrades, U64, U128},
+    types::{EventPage, U128},
 };
 
 const MAX_WAIT_MS: u64 = 60_000;
+/// About 2.5 MB of JSON. A page with a higher limit counts as a large one.
+const DEFAULT_PAGE_EVENTS: usize = 10_000;
+const MAX_PAGE_EVENTS: usize = 100_000;
 /// A page ends with the funding call that takes its carried positions to this count.
 const MAX_PAGE_POSITIONS: usize = 100_000;
 
@@ -47,12 +41,12 @@ pub(super) struct EventParameters {
     after: Option<U128>,
     /// How long to wait for the cursor to advance, up to 60,000. The default is 0.
     wait_ms: Option<u64>,
+    /// The page ends with the log entry that takes it to this many events. From 1 to 100,000. The default
+    /// is 10,000.
+    limit: Option<usize>,
 }
 
-enum CheckedEvent {
-    Settled(Box<Statement>, Digest),
-    Other(Event),
-}
+type IndexedEvent = (LogIndex, CheckedEvent);
 
 /// Returns the next events in log order. A page may be empty while `next_cursor` advances.
 ///
@@ -67,12 +61,18 @@ pub(super) async fn list_events(
     if wait_ms > MAX_WAIT_MS {
         return Err(ApiError::invalid(format!("wait_ms must be at most {MAX_WAIT_MS}")));
     }
+    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_EVENTS);
+    if !(1..=MAX_PAGE_EVENTS).contains(&limit) {
+        return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_PAGE_EVENTS}")));
+    }
     let after = Cursor::from(after);
     let Some(node) = wait_for_events(&state, after, Duration::from_millis(wait_ms)).await? else {
         let page = EventPage { events: Vec::new(), next_cursor: after.into() };
         return Ok(Json(page).into_response());
     };
-    state.read_responses.run_handler(build_response(state.clone(), node, after)).await
+    let is_large = limit > DEFAULT_PAGE_EVENTS;
+    let responses = if is_large { &state.large_event_responses } else { &state.read_responses };
+    responses.run_handler(build_response(state.clone(), node, after, limit)).await
 }
 
 /// Returns the node once its books are past `after`, or `None` after `duration`. At a key rotation, the
@@ -120,8 +120,9 @@ async fn build_response(
     state: Arc<ApiState>,
     node: MemberNode,
     after: Cursor,
+    limit: usize,
 ) -> Result<Response, ApiError> {
-    let (checked, cursor) = run_with_timeout(read_page(&state, &node, after)).await?;
+    let (checked, cursor) = run_with_timeout(read_page(&state, &node, after, limit)).await?;
     let response = state.convert(&node, checked, move |names, checked: &Vec<_>| {
         let mut events = Vec::new();
         checked.iter().for_each(|event| describe_event(names, event, &mut events));
@@ -134,6 +135,7 @@ async fn read_page(
     state: &Arc<ApiState>,
     node: &MemberNode,
     after: Cursor,
+    limit: usize,
 ) -> Result<(Vec<CheckedEvent>, Cursor), ApiError> {
     let books = node.context().books.read().await;
     let (end, signers) = (Cursor::from_books(node, &books), books.checkpoint().signers.clone());
@@ -153,12 +155,14 @@ async fn read_page(
         ApiError::unavailable("the network was restored, and this node holds the abandoned history")
     })?;
     let state = state.clone();
-    let check = move || check_events(&state, &signers, member, &frames);
-    let events = node.context().disk.environment.run_blocking(check).await.map_err(|error| {
-        node.client().ban_replica(replica);
-        ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
-    })?;
-    let (mut page, mut position_count, mut next) = (Vec::new(), 0, next);
+    let check = move || check_events(&state, &signers, member, &frames, limit);
+    let (events, last_index) =
+        node.context().disk.environment.run_blocking(check).await.map_err(|error| {
+            node.client().ban_replica(replica);
+            ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
+        })?;
+    let mut next = Cursor { log_index: last_index.unwrap_or(through_index), ..next };
+    let (mut page, mut position_count) = (Vec::new(), 0);
     for (log_index, mut event) in events {
         if log_index > next.log_index {
             break;
@@ -177,15 +181,23 @@ async fn read_page(
     Ok((page, next))
 }
 
+/// Returns the events of the log entries that fit `limit`, and the last of those if `frames` has more.
 fn check_events(
     state: &ApiState,
     signers: &SignerHistory,
     member: MemberId,
     frames: &[u8],
-) -> Result<Vec<(LogIndex, CheckedEvent)>, BooksError> {
-    let mut events = Vec::new();
+    limit: usize,
+) -> Result<(Vec<IndexedEvent>, Option<LogIndex>), BooksError> {
+    let (mut events, mut item_count) = (Vec::<IndexedEvent>::new(), 0);
     for event in decode_events(frames) {
         let (log_index, event) = event?;
+        if let Some(&(last_index, _)) = events.last()
+            && item_count >= limit
+            && log_index > last_index
+        {
+            return Ok((events, Some(last_index)));
+        }
         let event = match event {
             Event::Settled(certified) => {
                 let signers =
@@ -195,154 +207,8 @@ fn check_events(
             }
             event => CheckedEvent::Other(event),
         };
+        item_count += count_items(&event);
         events.push((log_index, event));
     }
-    Ok(events)
-}
-
-fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView>) {
-    let event = match event {
-        CheckedEvent::Settled(statement, digest) => {
-            return views.push(describe_statement(names, statement, digest));
-        }
-        CheckedEvent::Other(event) => event,
-    };
-    match *event {
-        Event::TradeReceived { number, trade_date, trade_id, terms } => {
-            let trade =
-                BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
-            views.push(describe_accepted(names, &trade));
-        }
-        Event::CommandRecorded(ref recorded) => describe_command(names, recorded, views),
-        Event::Deposited(ref amounts) => {
-            views.extend(amounts.iter().map(|item| EventView::Deposited {
-                asset: names.get_asset_name(item.asset),
-                amount: U64(item.amount),
-            }))
-        }
-        Event::CounterpartyInstruction { trade, instruction } => {
-            views.push(describe_instruction(trade, instruction, false))
-        }
-        Event::SuspensionChanged { is_suspended } => {
-            views.push(EventView::SuspensionChanged { is_suspended })
-        }
-        Event::MatchChanged { ref trades, is_matched } => {
-            let trade_numbers = trades.iter().map(|number| U64(number.0)).collect();
-            views.push(EventView::MatchChanged { trade_numbers, is_matched })
-        }
-        Event::ConflictHeld { trade } => {
-            views.push(EventView::ConflictHeld { trade_number: U64(trade.0) });
-            views.push(describe_instruction(trade, Instruction::Hold, true))
-        }
-        Event::IdHoldApplied { trade } => {
-            views.push(describe_instruction(trade, Instruction::Hold, true))
-        }
-        Event::PauseChanged { is_paused } => views.push(EventView::PauseChanged { is_paused }),
-        Event::EpochBegan(epoch) => {
-            let (history_epoch, settled_batch) = (U64(epoch.id.0), epoch.last_settled.0);
-            views.push(EventView::Restored { history_epoch, settled_batch });
-            views.push(EventView::PauseChanged { is_paused: true })
-        }
-        Event::FundingCalled(ref call) => views.push(EventView::FundingCalled {
-            batch_id: call.batch_id.0,
-            close_time_ms: call.close_time_ms,
-            positions: names.describe_positions(&call.positions),
-            retried: describe_numbers(&call.retried),
-            withdrawn: call.carried.iter().flat_map(|it| describe_numbers(&it.withdrawn)).collect(),
-            carried_count: call.carried.as_ref().map_or(0, |it| it.totals.trade_count),
-            carried_cash: super::types::I128(call.carried.as_ref().map_or(0, |it| it.totals.cash)),
-        }),
-        _ => {}
-    }
-}
-
-fn describe_accepted(names: &Names, trade: &BookedTrade) -> EventView {
-    EventView::TradeAccepted {
-        trade: names.describe_trade(trade),
-        is_own_submission: trade.is_own_submission,
-    }
-}
-
-fn describe_instruction(trade: TradeNumber, instruction: Instruction, is_own: bool) -> EventView {
-    let instruction = match instruction {
-        Instruction::Hold => InstructionKind::Hold,
-        Instruction::Release => InstructionKind::Release,
-        Instruction::Cancel => InstructionKind::Cancel,
-    };
-    EventView::Instructed { trade_number: U64(trade.0), instruction, is_own }
-}
-
-fn describe_command(names: &Names, recorded: &RecordedCommand, views: &mut Vec<EventView>) {
-    let (Ok(command), Outcome::Applied(receipt)) =
-        (recorded.command.decode_command(), &recorded.outcome)
-    else {
-        return;
-    };
-    match (command, receipt) {
-        (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-            describe_group(names, &group, acks, views)
-        }
-        (Command::Withdraw(AssetAmount { asset, amount }), _) => {
-            views.push(EventView::Withdrawn {
-                asset: names.get_asset_name(asset),
-                amount: U64(amount),
-            });
-        }
-        (Command::Instruct { instruction, trades }, _) => views.extend(
-            receipt
-                .select_instructed(&trades)
-                .map(|it| describe_instruction(it, instruction, true)),
-        ),
-        (Command::Hold { trade }, _) => {
-            views.push(describe_instruction(trade, Instruction::Hold, true))
-        }
-        (Command::Release { trade }, _) => {
-            views.push(describe_instruction(trade, Instruction::Release, true))
-        }
-        (Command::Cancel { trade }, _) => {
-            views.push(describe_instruction(trade, Instruction::Cancel, true))
-        }
-        _ => {}
-    }
-}
-
-fn describe_group(names: &Names, group: &TradeGroup, acks: &TradeAcks, views: &mut Vec<EventView>) {
-    let trade_date = group.trade_date;
-    for (row, ack) in group.iter_rows().flatten().zip(acks.iter()) {
-        let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id_suffix) else { continue };
-        match ack {
-            TradeAck::Accepted(number) => {
-                let trade = BookedTrade {
-                    number,
-                    trade_date,
-                    trade_id,
-                    terms: row.terms,
-                    is_own_submission: true,
-                };
-                views.push(describe_accepted(names, &trade));
-            }
-            TradeAck::Rejected(rejection) => views.push(EventView::TradeRejected {
-                trade_id: trade_id.to_string(),
-                trade_date: trade_date.to_string(),
-                reason: rejection.to_string(),
-            }),
-            TradeAck::Duplicate(_) => {}
-        }
-    }
-}
-
-fn describe_statement(names: &Names, statement: &Statement, digest: &Digest) -> EventView {
-    let rolled = statement.rolled.iter().map(|(reason, numbers)| RolledTrades {
-        reason: describe_roll_reason(*reason),
-        trade_numbers: describe_numbers(numbers),
-    });
-    EventView::Settled {
-        batch_id: statement.batch_id.0,
-        settlement_digest: digest.to_string(),
-        transfers: describe_transfers(names, statement).collect(),
-        retried: describe_numbers(&statement.retried),
-        rolled: rolled.collect(),
-        cancelled: describe_numbers(&statement.cancelled),
-        shortfalls: names.describe_shortfalls(&statement.shortfalls),
-    }
+    Ok((events, None))
 }

@@ -9,6 +9,7 @@ mod client;
 mod commands;
 mod cursor;
 mod error;
+mod event_views;
 mod events;
 mod expired_trades;
 #[cfg(test)]

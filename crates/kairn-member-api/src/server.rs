@@ -35,6 +35,8 @@ use super::{
     unknown_input::refuse_unknown_input,
 };
 
+const MAX_CONNECTIONS: usize = 8192;
+
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Kairn member API", description = "The back-office API of one member's node."),
@@ -128,7 +130,7 @@ pub(crate) async fn bind_api(
     environment: &Environment,
 ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
     let token = Token::load_or_create(&config.token_file, environment)?;
-    let server = Server::bind(config, "api").await?;
+    let server = Server::bind(config, "api").await?.with_max_connections(MAX_CONNECTIONS);
     Ok(async move {
         let _tracker = AbortOnDropHandle::new(tokio::spawn(track_problems(state.clone())));
         server.serve(create_router(state, token)).await.context("the API failed")

@@ -72,6 +72,8 @@ pub(crate) struct ApiState {
     pub(super) read_responses: ResponseLimit,
     /// For statements and large pages of pending trades.
     pub(super) bulk_responses: ResponseLimit,
+    /// For pages of events with a limit above the default.
+    pub(super) large_event_responses: ResponseLimit,
     /// For the queued trades. A file of holds reads those first, and must not wait for a statement.
     pub(super) queued_responses: ResponseLimit,
     /// For projections, which keep their permits while they wait for a scan.
@@ -107,6 +109,7 @@ impl ApiState {
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
+            large_event_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             queued_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             projection_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             exposure_scans: SharedScan::default(),

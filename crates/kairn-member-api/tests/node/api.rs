@@ -381,3 +381,34 @@ async fn submission_with_an_oversized_content_length_is_refused_before_its_body(
     stream.read_exact(&mut status_line).await.unwrap();
     assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 413"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_of_events_respect_their_limit_and_omit_no_event() {
+    use crate::request_order::{create_request, send_request};
+
+    let fixture = ProcessFixture::start_today_without_close().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    for index in 0..10 {
+        buyer.api.submit_trades(&[fixture.create_trade(&format!("T{index}"), 1)]).await.unwrap();
+    }
+    buyer.api.get_projection(None).await.unwrap();
+    let get_page = async |query: String| {
+        send_request(create_request(&buyer, reqwest::Method::GET, &format!("events?{query}"))).await
+    };
+    let (mut cursor, mut trade_ids) = (U128(0), Vec::new());
+    while trade_ids.len() < 10 {
+        let (_, page) = get_page(format!("after={cursor}&limit=3")).await;
+        let page: EventPage = serde_json::from_value(page).unwrap();
+        assert_ne!(std::mem::replace(&mut cursor, page.next_cursor), cursor);
+        let page_ids = Vec::from_iter(page.events.into_iter().filter_map(|event| match event {
+            EventView::TradeAccepted { trade, .. } => Some(trade.trade_id),
+            _ => None,
+        }));
+        assert!(page_ids.len() <= 3, "{page_ids:?}");
+        trade_ids.extend(page_ids);
+    }
+    assert_eq!(trade_ids, Vec::from_iter((0..10).map(|index| format!("T{index}"))));
+    for limit in [0, 100_001] {
+        assert_eq!(get_page(format!("limit={limit}")).await.0, 400);
+    }
+}
