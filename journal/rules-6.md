@@ -93,7 +93,7 @@ records to a file, it keeps those in memory for which `Admission::is_match_expec
   The digest keeps one wrong replica from making a member match terms that it never had. If the table lacks the trade, the row is deferred, and the node sends it whole. No node waits for the counterparty's event.
 - **The hand-over is the spill.** `Settlement` can also hold an unmatched trade, as a parked one. A trade goes there when it is ten minutes old by the ledger's clock, when the table passes its bound, or when an instruction names it. Its match is then
   a duplicate in the index, and `Settlement` compares the whole terms. `RequireMatch`, and the unmatched trades of rules 5, use the same path. A trade that was handed over for an instruction keeps its table entry, so its match still reads no file.
-- **Events.** The first submitter learns from its own result that the trade is unmatched, and the counterparty from the trade's event. A match is one notice of numbers to the first submitter.
+- **Events.** The first submitter learns from its own result that the trade is unmatched, and the counterparty from the trade's event. A match is one notice of numbers to each party. At first only the first submitter got one, but a duplicate's result does not say whether it matched, and the API's pages of events keep no state.
 - A match between `Freeze` and `CloseFunding` now joins the next batch. In return, no funding call has a trade that may not be matched.
 - **The default agreement** covers each submitter for which the member has set none. It is always matched. An explicit revocation overrides it, also one from rules 4 or 5.
 

@@ -90,7 +90,9 @@ impl Auditor {
                         Some(_) => RowResult::Duplicate(number),
                         None => RowResult::Deferred(Deferral::TermsNeeded),
                     })?;
-                    self.set_matched(number, true, first_submitter.as_slice(), &mut notices);
+                    if let Some(first_submitter) = first_submitter {
+                        self.set_matched(number, true, &[first_submitter, submitter], &mut notices);
+                    }
                     continue;
                 }
                 (Row::Terms(fields), _) => fields,
@@ -227,7 +229,7 @@ impl Auditor {
                     && entry.submitter != submitter
                     && entry.trade == row.to_trade(number)
                 {
-                    self.set_matched(number, true, &[entry.submitter], notices);
+                    self.set_matched(number, true, &[entry.submitter, submitter], notices);
                 }
             }
             CONFLICT if !fields.ignores_conflict => {

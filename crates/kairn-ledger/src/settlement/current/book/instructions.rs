@@ -19,8 +19,9 @@ impl Book {
         matches: &mut Vec<(MemberId, TradeNumber)>,
         notices: &mut Notices,
     ) {
-        let mut add_match =
-            |it: &SubmittedTrade| matches.push((it.get_parties()[0], it.trade.number));
+        let mut add_match = |it: &SubmittedTrade| {
+            matches.extend(it.get_parties().map(|party| (party, it.trade.number)))
+        };
         match change {
             BookChange::Add(submitted) => self.add_trade(submitted),
             BookChange::AddMatched(submitted) => {
