@@ -34,6 +34,7 @@ pub use key_file::{
 pub use key_rotation::RotationFiles;
 pub use member_keyring::{MemberKeyring, PageOpener};
 pub use memory::{MemoryListener, MemoryNetwork};
+pub use metadata::read_caller_rules;
 pub use network_config::{NetworkConfig, validate_address};
 pub use pacer::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 pub use pair_key::{CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SealContext, SubscriptionGrant};

@@ -1,8 +1,15 @@
-//! The network id and the wire version, which every call carries.
+//! The network id, the wire version and the newest rules of the caller, which every call carries.
 
 use http::{HeaderMap, HeaderName, HeaderValue};
-use kairn_protocol::{NetworkId, WIRE_VERSION};
+use kairn_protocol::{NetworkId, Rules, WIRE_VERSION};
 use tonic::Status;
+
+const RULES_HEADER: &str = "kairn-rules";
+
+/// Returns the newest rules that the caller implements, or `None` for a release before 0.7.0.
+pub fn read_caller_rules<T>(request: &tonic::Request<T>) -> Option<Rules> {
+    request.metadata().get(RULES_HEADER)?.to_str().ok()?.parse().ok().map(Rules::new)
+}
 
 #[derive(Clone)]
 pub(crate) struct NetworkMetadata([(HeaderName, HeaderValue); 2]);
@@ -18,6 +25,7 @@ impl NetworkMetadata {
 
     pub fn insert_headers(&self, headers: &mut HeaderMap) {
         headers.extend(self.0.clone());
+        headers.insert(RULES_HEADER, Rules::NEWEST.version().into());
     }
 
     pub fn check_headers(&self, headers: &HeaderMap) -> Result<(), Status> {

@@ -1,7 +1,7 @@
 //! The client's handle and its construction.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub next_sequence: tokio::sync::Mutex<Option<u64>>,
     /// Held while [`Client::execute`] has a command of a member's ordered stream in flight.
     pub stream_lock: tokio::sync::Mutex<()>,
+    /// Whether the client last saw the network with a member's ordered streams.
+    pub has_seen_ordered_streams: AtomicBool,
     pub submitter: OnceLock<SubmitterHandle>,
     _topology_poller: AbortOnDropHandle<()>,
 }
@@ -67,6 +69,7 @@ impl Client {
             principal: OnceLock::new(),
             next_sequence: Default::default(),
             stream_lock: Default::default(),
+            has_seen_ordered_streams: AtomicBool::new(false),
             submitter: OnceLock::new(),
             _topology_poller: AbortOnDropHandle::new(poller),
         };

@@ -6,7 +6,10 @@
 //! finds its sequence consumed moves down in its range. It thus stays below every command that
 //! overtook it, and the ledger rejects it if one of those has the same subject.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use kairn_protocol::{
     Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt, Rejection, Rules,
@@ -84,8 +87,10 @@ impl Client {
 
     /// Returns whether the client signs for a member, and the network has rules 6.
     async fn has_ordered_streams(&self) -> Result<bool, ClientError> {
-        Ok(matches!(self.get_principal().await?, Principal::Member(_))
-            && Rules::new(self.get_network().await?.rules_version).has(Capability::OrderedStreams))
+        let is_ordered = matches!(self.get_principal().await?, Principal::Member(_))
+            && Rules::new(self.get_network().await?.rules_version).has(Capability::OrderedStreams);
+        self.shared.has_seen_ordered_streams.store(is_ordered, Ordering::Relaxed);
+        Ok(is_ordered)
     }
 
     /// Takes the next sequence of the command's stream, which admits no gap. One call runs at a time.
@@ -201,7 +206,9 @@ impl Client {
         let history_epoch = network
             .filter(|network| Rules::new(network.rules_version).has(capability))
             .and_then(|network| Some(network.epochs.last()?.id));
-        let payload = if self.has_ordered_streams().await? {
+        let payload = if self.shared.has_seen_ordered_streams.load(Ordering::Relaxed)
+            || self.has_ordered_streams().await?
+        {
             let fields = CommandFields { history_epoch, ..CommandFields::default() };
             SignedCommand::encode_tagged_payload(command, &fields)
         } else {

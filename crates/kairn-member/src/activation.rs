@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The newest rules whose events the books can follow.
-const SUPPORTED_RULES: Rules = Rules::new(5);
+const SUPPORTED_RULES: Rules = Rules::new(6);
 const _: () = assert!(SUPPORTED_RULES.includes(Rules::NEWEST));
 /// The oldest rules under which the node runs. It has no code to send commands under earlier ones.
 const REQUIRED_RULES: Rules = Capability::IdInstructions.first_rules();

@@ -16,7 +16,7 @@ impl Rules {
     /// The rules of the first release.
     pub const FIRST: Self = Self(1);
     /// The newest rules that this build implements; see [`crate::Command::ActivateRules`].
-    pub const NEWEST: Self = Self(5);
+    pub const NEWEST: Self = Self(6);
 
     pub const fn new(version: u32) -> Self {
         Self(version)

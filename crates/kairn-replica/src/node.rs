@@ -8,7 +8,8 @@ use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, FinalTotals, Settlement, SettlementOptions};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
-    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey, TradeDate,
+    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, Rules, SecretKey,
+    TradeDate,
 };
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
@@ -93,7 +94,8 @@ pub(crate) struct AdmissionProgress {
     pub history_epoch: HistoryEpochId,
     /// `None` before rules 5, which lack `ReportDate`.
     pub ledger_date: Option<TradeDate>,
-    pub has_ordered_streams: bool,
+    /// The active rules, once the state is loaded.
+    pub rules: Option<Rules>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kairn_protocol::{Entry, TradeDate};
+use kairn_protocol::{Capability, Entry, TradeDate};
 
 use super::propose_entry;
 use crate::node::{Node, wait_until};
@@ -30,7 +30,8 @@ pub(super) fn propose_date_before_trades(
     node: &Node,
     proposed_date: &mut Option<TradeDate>,
 ) -> bool {
-    if !node.admission_progress.borrow().has_ordered_streams {
+    if !node.admission_progress.borrow().rules.is_some_and(|it| it.has(Capability::OrderedStreams))
+    {
         return true;
     }
     let date = find_unreported_date(node);

@@ -254,7 +254,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         progress.pipeline = pipeline;
         progress.ledger_date =
             admission.get_active_rules().has(Capability::DateReports).then(|| admission.get_date());
-        progress.has_ordered_streams = admission.get_active_rules().has(Capability::OrderedStreams);
+        progress.rules = Some(admission.get_active_rules());
         progress.history_epoch = admission.history_epoch().id;
         progress.settled_digest = admission.chain().digest;
     });

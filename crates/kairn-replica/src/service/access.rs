@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use kairn_protocol::{LogIndex, Principal, PublicKey, StreamId};
+use kairn_protocol::{Capability, LogIndex, Principal, PublicKey, Rules, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
@@ -128,6 +128,22 @@ impl Access {
             shared_reads: limits.reads.clone(),
             call_permit,
         })
+    }
+
+    /// Refuses a member's node that cannot follow the active rules. See [`kairn_api::read_caller_rules`].
+    pub fn check_caller_rules(&self, caller_rules: Option<Rules>) -> Result<(), Status> {
+        let active_rules = self.node.admission_progress.borrow().rules;
+        if matches!(self.principal, Principal::Member(_))
+            && let Some(rules) = active_rules.filter(|it| it.has(Capability::OrderedStreams))
+            && !caller_rules.is_some_and(|it| it.includes(rules))
+        {
+            return Err(Status::failed_precondition(format!(
+                "the network has rules {rules}, which this member node does not implement; upgrade it \
+                 to release {} or later, and start it on the same data directory, which keeps its queued trades",
+                env!("CARGO_PKG_VERSION")
+            )));
+        }
+        Ok(())
     }
 
     /// Makes this call count as a submit stream.

@@ -1,7 +1,6 @@
 //! Gives an auditor's key the snapshot, the log after it, and history chunks, for a backup.
 
 use bytes::Bytes;
-use kairn_api::Caller;
 use kairn_protocol::{decode, encode};
 use kairn_storage::Snapshot;
 use tonic::{Request, Response, Status};
@@ -19,7 +18,7 @@ use crate::{
 #[tonic::async_trait]
 impl Backup for SettlementService {
     async fn read(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
-        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let access = self.authenticate(&request).await?;
         if !access.is_auditor() {
             let message = format!("a backup needs an auditor's key, not {}'s", access.principal);
             return Err(Status::permission_denied(message));

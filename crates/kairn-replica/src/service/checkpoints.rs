@@ -10,7 +10,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use kairn_api::{
-    Caller, MAX_CHECKPOINT_BYTES,
+    MAX_CHECKPOINT_BYTES,
     proto::{
         CheckpointPiece, LoadCheckpointRequest, StoreCheckpointResponse,
         checkpoints_server::Checkpoints,
@@ -30,8 +30,7 @@ const READ_BYTES: u64 = 256 << 10;
 
 impl SettlementService {
     /// Returns the caller's access, and the path of its checkpoint.
-    async fn locate_checkpoint(&self, caller: Caller) -> Result<(Access, PathBuf), Status> {
-        let mut access = self.authenticate(caller).await?;
+    fn locate_checkpoint(&self, mut access: Access) -> Result<(Access, PathBuf), Status> {
         let Principal::Member(member) = access.principal else {
             return Err(Status::permission_denied("only a member has a checkpoint"));
         };
@@ -51,7 +50,7 @@ impl Checkpoints for SettlementService {
         &self,
         request: Request<Streaming<CheckpointPiece>>,
     ) -> Result<Response<StoreCheckpointResponse>, Status> {
-        let (access, path) = self.locate_checkpoint(Caller::from_request(&request)?).await?;
+        let (access, path) = self.locate_checkpoint(self.authenticate(&request).await?)?;
         if access.node.relay.is_disk_full.load(Ordering::Relaxed) {
             return Err(to_unavailable("the replica's disk is nearly full"));
         }
@@ -89,7 +88,7 @@ impl Checkpoints for SettlementService {
         &self,
         request: Request<LoadCheckpointRequest>,
     ) -> Result<Response<Self::LoadStream>, Status> {
-        let (access, path) = self.locate_checkpoint(Caller::from_request(&request)?).await?;
+        let (access, path) = self.locate_checkpoint(self.authenticate(&request).await?)?;
         let open = move |node: &Node| {
             let file = node.environment.file_system.open_file_read_only(&path)?;
             file.get_length().map(|length| (file, length))

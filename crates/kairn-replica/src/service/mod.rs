@@ -15,7 +15,7 @@ mod trade_status;
 use std::{fmt::Display, sync::Arc};
 
 use futures::stream::BoxStream;
-use kairn_api::{Caller, proto};
+use kairn_api::{Caller, proto, read_caller_rules};
 use kairn_protocol::{BatchId, StreamId, decode, encode};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
@@ -46,8 +46,15 @@ impl SettlementService {
         Self { node, limits: Arc::default() }
     }
 
-    async fn authenticate(&self, caller: Caller) -> Result<Access, Status> {
-        Access::authenticate(&self.node, &self.limits, caller.0).await
+    fn authenticate<T>(
+        &self,
+        request: &Request<T>,
+    ) -> impl Future<Output = Result<Access, Status>> + use<'_, T> {
+        let (caller, rules) = (Caller::from_request(request), read_caller_rules(request));
+        async move {
+            let access = Access::authenticate(&self.node, &self.limits, caller?.0).await?;
+            access.check_caller_rules(rules).map(|()| access)
+        }
     }
 }
 
@@ -61,7 +68,7 @@ impl proto::settlement_server::Settlement for SettlementService {
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>, Status> {
-        let mut access = self.authenticate(Caller::from_request(&request)?).await?;
+        let mut access = self.authenticate(&request).await?;
         access.reserve_submit_stream()?;
         kairn_gateway::open_submit_stream(access, request.into_inner()).map(Response::new)
     }
@@ -70,7 +77,7 @@ impl proto::settlement_server::Settlement for SettlementService {
         &self,
         request: Request<proto::SubscribeRequest>,
     ) -> Result<Response<Self::SubscribeStream>, Status> {
-        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let access = self.authenticate(&request).await?;
         let request = request.into_inner();
         subscribe::open_stream(
             access,
@@ -85,7 +92,7 @@ impl proto::settlement_server::Settlement for SettlementService {
         &self,
         request: Request<proto::QueryRequest>,
     ) -> Result<Response<proto::QueryResponse>, Status> {
-        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let access = self.authenticate(&request).await?;
         let answer = query::answer_query(
             &access,
             decode(&request.get_ref().query).map_err(to_invalid_argument)?,
@@ -98,7 +105,7 @@ impl proto::settlement_server::Settlement for SettlementService {
         &self,
         request: Request<proto::ReadHistoryRequest>,
     ) -> Result<Response<Self::ReadHistoryStream>, Status> {
-        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let access = self.authenticate(&request).await?;
         history::stream_chunk(access, BatchId(request.get_ref().batch_id)).await.map(Response::new)
     }
 }

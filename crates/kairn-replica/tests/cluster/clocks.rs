@@ -90,12 +90,8 @@ async fn empty_machines_start_a_network_only_within_seven_days_of_its_genesis() 
 
 /// Submits a new trade that is dated `day_offset` days after the start of the network.
 async fn submit_on_date(fixture: &Fixture, day_offset: u16) -> TradeAck {
-    let Command::SubmitTrades(mut group) = build_purchases(&["dated"]) else { unreachable!() };
-    group.trade_date.0 += day_offset;
-    match fixture.members[0].execute(&Command::SubmitTrades(group)).await.unwrap() {
-        Receipt::Trades(acks) => acks.iter().next().unwrap(),
-        receipt => panic!("unexpected {receipt:?}"),
-    }
+    let command = build_rows(TradeDate(get_trade_date().0 + day_offset), PURCHASE, &["dated"]);
+    get_row_result(fixture.members[0].execute(&command).await.unwrap())
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,7 +109,10 @@ async fn accepted_dates_follow_the_clocks_while_no_batch_freezes() {
         let TradeAck::Accepted(trade) = submit_on_date(&fixture, 3).await else {
             panic!("today's trade is not accepted")
         };
-        fixture.members[1].execute(&Command::Hold { trade }).await.unwrap();
+        fixture.members[1]
+            .execute(&build_instruction(trade, TradeInstruction::Hold))
+            .await
+            .unwrap();
         assert_eq!(submit_on_date(&fixture, 5).await, rejection);
 
         offsets_ms.iter().for_each(|offset_ms| offset_ms.store(0, SeqCst));

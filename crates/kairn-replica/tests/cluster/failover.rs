@@ -104,7 +104,7 @@ async fn leader_that_lags_in_applying_hands_over() {
 #[tokio::test(start_paused = true)]
 async fn client_reports_an_unknown_outcome_without_a_majority() {
     let mut fixture = Fixture::start().await;
-    let sequence = fixture.members[0].reserve_sequences(1).await.unwrap();
+    let sequence = fixture.members[0].get_trade_sequence().await.unwrap();
     (1..=3).for_each(|id| fixture.cluster.kill_replica(ReplicaId(id)));
     let result = fixture.members[0]
         .with_timeout(Duration::from_secs(3))

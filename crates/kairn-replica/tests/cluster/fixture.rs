@@ -13,6 +13,13 @@ use kairn_replica::{
 pub const BOND: AssetId = AssetId(1);
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const PRICE: u64 = 100;
+pub const PURCHASE: TradeTerms = TradeTerms {
+    side: Side::Buy,
+    counterparty: MemberId(1),
+    instrument: BOND,
+    quantity: 1,
+    amount: PRICE,
+};
 
 pub struct Fixture {
     pub cluster: MemoryCluster,
@@ -36,17 +43,38 @@ pub fn get_trade_date() -> TradeDate {
 
 /// Member 0 buys one bond from member 1 under each id.
 pub fn build_purchases(trade_ids: &[impl AsRef<str>]) -> Command {
-    let terms = TradeTerms {
-        side: Side::Buy,
-        counterparty: MemberId(1),
-        instrument: BOND,
-        quantity: 1,
-        amount: PRICE,
-    };
-    Command::SubmitTrades(TradeGroup::pack(
-        get_trade_date(),
-        trade_ids.iter().map(|id| (id.as_ref().as_bytes(), terms)),
-    ))
+    build_rows(get_trade_date(), PURCHASE, trade_ids)
+}
+
+pub fn build_rows(date: TradeDate, terms: TradeTerms, trade_ids: &[impl AsRef<str>]) -> Command {
+    let ids = trade_ids.iter().map(|id| TradeId::new(id.as_ref().as_bytes()).unwrap());
+    let rows =
+        Vec::from_iter(ids.map(|id| Row::Terms(TermsRow::new(id, terms, RequestVersion(1)))));
+    Command::SubmitRows(RowGroup::pack(date, 0, rows.iter()))
+}
+
+/// Like [`build_purchases`] with one id, for the rules before 6.
+pub fn build_legacy_purchase(trade_id: &str) -> Command {
+    let rows = [(trade_id.as_bytes(), PURCHASE)];
+    Command::SubmitTrades(TradeGroup::pack(get_trade_date(), rows.into_iter()))
+}
+
+pub fn build_instruction(number: TradeNumber, instruction: TradeInstruction) -> Command {
+    Command::InstructTrades(vec![(TradeReference::Number(number), instruction)])
+}
+
+/// Returns the result of the first row.
+pub fn get_row_result(receipt: Receipt) -> TradeAck {
+    match receipt {
+        Receipt::Trades(acks) => acks.iter().next().unwrap(),
+        Receipt::Rows(results) => match results.iter().next().unwrap().unwrap() {
+            RowResult::Accepted { number, .. } => TradeAck::Accepted(number),
+            RowResult::Duplicate(number) => TradeAck::Duplicate(number),
+            RowResult::Rejected(rejection) => TradeAck::Rejected(rejection),
+            RowResult::Deferred(deferral) => panic!("the row is deferred: {deferral}"),
+        },
+        receipt => panic!("unexpected {receipt:?}"),
+    }
 }
 
 impl Fixture {
@@ -110,9 +138,17 @@ impl Fixture {
     }
 
     pub async fn try_purchase(&self, trade_id: &str) -> Result<TradeAck, ClientError> {
-        match self.members[0].execute(&build_purchases(&[trade_id])).await? {
-            Receipt::Trades(acks) => Ok(acks.iter().next().unwrap()),
-            receipt => panic!("unexpected {receipt:?}"),
+        self.members[0].execute(&self.build_purchase(trade_id)).await.map(get_row_result)
+    }
+
+    pub fn has_ordered_streams(&self) -> bool {
+        self.cluster.config.genesis.rules().has(Capability::OrderedStreams)
+    }
+
+    pub fn build_purchase(&self, trade_id: &str) -> Command {
+        match self.has_ordered_streams() {
+            true => build_purchases(&[trade_id]),
+            false => build_legacy_purchase(trade_id),
         }
     }
 

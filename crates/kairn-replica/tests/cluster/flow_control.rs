@@ -52,15 +52,16 @@ fn build_group(side: Side, counterparty: MemberId, group_index: u64) -> Command 
     let terms = TradeTerms { side, counterparty, instrument: BOND, quantity: 1, amount: 1 };
     let trade_ids: Vec<_> =
         (0..GROUP_TRADES).map(|index| format!("{index:03}{group_index:047}")).collect();
-    let trades = trade_ids.iter().map(|id| (id.as_bytes(), terms));
-    Command::SubmitTrades(TradeGroup::pack(get_trade_date(), trades))
+    build_rows(get_trade_date(), terms, &trade_ids)
 }
 
 /// Buys from member 1 in `group_count` groups, of which 16 are in flight.
 async fn submit_flood(member: Client, group_count: u64) {
     let member = member.with_timeout(Duration::from_secs(300));
+    let first_sequence = member.get_trade_sequence().await.unwrap();
     let submit_group = async |group_index| {
-        member.execute(&build_group(Side::Buy, MemberId(1), group_index)).await.unwrap();
+        let command = build_group(Side::Buy, MemberId(1), group_index);
+        member.execute_with_sequence(&command, first_sequence + group_index).await.unwrap();
     };
     stream::iter(0..group_count).for_each_concurrent(16, submit_group).await;
 }
@@ -72,11 +73,12 @@ async fn count_unmatched_groups(fixture: &Fixture, group_count: u64, interval_ms
     let agreements = [0, 2].map(|id| Agreement { submitter: MemberId(id), limit });
     fixture.members[1].execute(&Command::SetAgreements(agreements.to_vec())).await.unwrap();
     // `execute` would read the next sequence for each group, and so send one at a time.
-    let reservations = fixture.members.iter().map(|member| member.reserve_sequences(group_count));
-    let first_sequences = try_join_all(reservations).await.unwrap();
+    let reservations = fixture.members.iter().map(|member| member.get_trade_sequence());
+    let next_sequences = try_join_all(reservations).await.unwrap();
+    let next_sequences = Vec::from_iter(next_sequences.into_iter().map(AtomicU64::new));
     let submit_group = async |member: MemberId, side, counterparty, group_index| {
         let command = build_group(side, counterparty, group_index);
-        let sequence = first_sequences[member.to_index()] + group_index;
+        let sequence = next_sequences[member.to_index()].fetch_add(1, Relaxed);
         fixture.members[member.to_index()].execute_with_sequence(&command, sequence).await.unwrap();
     };
     let (sender, accepted) = mpsc::unbounded();
@@ -252,8 +254,8 @@ async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
         fixture.members[2].execute(&build_purchases(&["single"])).await.unwrap()
     };
     let ((), receipt) = tokio::join!(submit_flood(fixture.members[0].clone(), 30), purchase);
-    let Receipt::Trades(acks) = receipt else { panic!("unexpected {receipt:?}") };
-    assert_eq!((acks.first_number.batch_id(), acks.exceptions), (BatchId(2), Vec::new()));
+    let ack = get_row_result(receipt);
+    assert!(matches!(ack, TradeAck::Accepted(it) if it.batch_id() == BatchId(2)), "{ack:?}");
 }
 
 /// With an equal share, member 1 would match half of what the two others submit.

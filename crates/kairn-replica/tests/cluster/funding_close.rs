@@ -37,7 +37,7 @@ async fn trade_whose_hold_was_confirmed_does_not_settle_after_a_lost_majority() 
         let (mut fixture, leader, number) = freeze_open_batch(3).await;
         sleep_ms(delay_ms).await;
         fixture.cluster.network.set_host_isolated(&get_replica_host(leader), true);
-        let hold = Command::Hold { trade: number };
+        let hold = build_instruction(number, TradeInstruction::Hold);
         if fixture.members[0].execute(&hold).await.is_err() {
             continue;
         }

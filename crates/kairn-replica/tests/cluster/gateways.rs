@@ -77,15 +77,17 @@ impl GatewayFixture {
         Arc::new(MemberKeyring::new(self.get_network_id(), derive_key(key_name), replicas))
     }
 
-    fn sign_purchase(&self, key_name: &str, sequence: u64) -> SignedCommand {
-        let command = build_purchases(&[format!("T{sequence}")]);
-        SignedCommand::sign(
-            self.get_network_id(),
-            SIGNER,
-            sequence,
-            &command,
-            &derive_key(key_name),
-        )
+    /// Signs the group at `group_index` in the buyer's trade stream.
+    fn sign_purchase(&self, key_name: &str, group_index: u64) -> SignedCommand {
+        let command = self.network.build_purchase(&format!("T{group_index}"));
+        let (first_sequence, payload) = if self.network.has_ordered_streams() {
+            let payload = SignedCommand::encode_tagged_payload(&command, &CommandFields::default());
+            (CommandStream::Trades.compute_first_sequence(NodeEpoch(0)), payload)
+        } else {
+            (100, SignedCommand::encode_payload(&command, None))
+        };
+        let (sequence, key) = (first_sequence + group_index, derive_key(key_name));
+        SignedCommand::sign_payload(self.get_network_id(), SIGNER, sequence, payload, &key)
     }
 
     /// Submits `command` at the gateway.
@@ -106,8 +108,8 @@ impl GatewayFixture {
         }
     }
 
-    async fn submit_purchase(&self, sequence: u64) -> Result<Outcome, Status> {
-        self.submit_command(BUYER, &self.sign_purchase(BUYER, sequence)).await
+    async fn submit_purchase(&self, group_index: u64) -> Result<Outcome, Status> {
+        self.submit_command(BUYER, &self.sign_purchase(BUYER, group_index)).await
     }
 
     fn create_relay_client(&self, caller: &str, replica: ReplicaId) -> RelayClient<Channel> {
@@ -152,7 +154,10 @@ impl GatewayFixture {
 }
 
 fn assert_applied(result: Result<Outcome, Status>) {
-    assert!(matches!(result, Ok(Outcome::Applied(Receipt::Trades(_)))), "{result:?}");
+    assert!(
+        matches!(result, Ok(Outcome::Applied(Receipt::Trades(_) | Receipt::Rows(_)))),
+        "{result:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -167,7 +172,7 @@ async fn carries_commands_and_the_exact_stream_through_the_loss_of_each_replica(
     for id in (1..=5).map(ReplicaId) {
         fixture.network.cluster.kill_replica(id);
         let start = Instant::now();
-        assert_applied(fixture.submit_purchase(100 + id.0).await);
+        assert_applied(fixture.submit_purchase(id.0 - 1).await);
         assert!(start.elapsed() < Duration::from_millis(200), "{:?}", start.elapsed());
         fixture.network.cluster.start_replica(id);
         fixture.network.wait_for_status(id, |status| status.is_serving).await;
@@ -213,7 +218,7 @@ async fn leader_with_several_cores_answers_before_a_slow_source() {
         }
         sleep_ms(5_000).await;
         let start = Instant::now();
-        assert_applied(fixture.submit_purchase(100).await);
+        assert_applied(fixture.submit_purchase(0).await);
         assert_eq!(start.elapsed() < source_delay, is_answered_by_leader, "{core_count} cores");
     }
 }
@@ -223,8 +228,8 @@ async fn lying_gateway_forges_no_command_and_no_outcome() {
     let mut fixture = GatewayFixture::start().await;
     fixture.misbehavior.send_replace(Misbehavior::Lie);
     let mut detected_count = 0;
-    for sequence in 100..200 {
-        match fixture.submit_purchase(sequence).await {
+    for group_index in 0..100 {
+        match fixture.submit_purchase(group_index).await {
             Err(status) if status.code() == Code::DataLoss => detected_count += 1,
             result => assert_applied(result),
         }
@@ -236,24 +241,24 @@ async fn lying_gateway_forges_no_command_and_no_outcome() {
 #[tokio::test(start_paused = true)]
 async fn invalid_signature_is_rejected_through_a_gateway() {
     let mut fixture = GatewayFixture::start().await;
-    let outcome = fixture.submit_command(BUYER, &fixture.sign_purchase("another key", 100)).await;
+    let outcome = fixture.submit_command(BUYER, &fixture.sign_purchase("another key", 0)).await;
     assert_eq!(outcome.unwrap(), Outcome::Rejected(Rejection::InvalidSignature));
-    assert_applied(fixture.submit_purchase(100).await);
+    assert_applied(fixture.submit_purchase(0).await);
     fixture.check_trade_count(1).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn replicas_stay_equal_when_a_member_and_a_gateway_collude() {
-    for rules_version in [4, 5] {
+    for rules_version in [4, 5, 6] {
         let mut fixture = GatewayFixture::start_with_rules(rules_version).await;
         for tag_count in 1..=5 {
-            let command = fixture.sign_purchase("another key", 100 + tag_count as u64);
+            let command = fixture.sign_purchase("another key", 0);
             fixture.send_bundle(command, BUYER, (BUYER, tag_count)).await;
         }
         // The same path applies a signed command, so the forgeries reached the log.
-        fixture.send_bundle(fixture.sign_purchase(BUYER, 150), BUYER, (BUYER, 2)).await;
+        fixture.send_bundle(fixture.sign_purchase(BUYER, 0), BUYER, (BUYER, 2)).await;
         sleep_ms(2_000).await;
-        assert_applied(fixture.submit_purchase(200).await);
+        assert_applied(fixture.submit_purchase(1).await);
         fixture.check_trade_count(2).await;
     }
 }
@@ -266,10 +271,10 @@ async fn endorsement_under_a_replaced_key_counts_on_no_replica() {
     fixture.network.members[0] = create_client(&mut fixture.network.cluster, "new key");
     // An honest gateway that has not learned of the rotation verifies under the old key.
     for tags in [(BUYER, 5), (BUYER, 2), ("new key", 5), ("new key", 2)] {
-        fixture.send_bundle(fixture.sign_purchase(BUYER, 100), BUYER, tags).await;
+        fixture.send_bundle(fixture.sign_purchase(BUYER, 0), BUYER, tags).await;
     }
-    assert_eq!(fixture.submit_purchase(100).await.unwrap_err().code(), Code::Unauthenticated);
-    let command = fixture.sign_purchase("new key", 101);
+    assert_eq!(fixture.submit_purchase(0).await.unwrap_err().code(), Code::Unauthenticated);
+    let command = fixture.sign_purchase("new key", 0);
     assert_applied(fixture.submit_command("new key", &command).await);
     fixture.check_trade_count(1).await;
 }
@@ -330,10 +335,10 @@ async fn gateway_key_writes_nothing_reads_no_account_and_stops_working_once_remo
         let error = operator.execute(&Command::SetGateway(conflict)).await.unwrap_err();
         assert!(error.to_string().contains("already registered"), "{error}");
     }
-    assert_applied(fixture.submit_purchase(100).await);
+    assert_applied(fixture.submit_purchase(0).await);
     operator.execute(&Command::RemoveGateway { gateway: GatewayId(1) }).await.unwrap();
     sleep_ms(50).await;
-    assert_eq!(fixture.submit_purchase(101).await.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(fixture.submit_purchase(1).await.unwrap_err().code(), Code::Unavailable);
 }
 
 #[tokio::test(start_paused = true)]
@@ -342,7 +347,7 @@ async fn reply_is_not_sealed_for_a_key_that_the_gateway_substitutes() {
     // The process would replace this test's link.
     fixture.process.abort();
     sleep_ms(500).await;
-    let commands = Bytes::from(encode(&vec![fixture.sign_purchase(BUYER, 100)]));
+    let commands = Bytes::from(encode(&vec![fixture.sign_purchase(BUYER, 0)]));
     for (key_name, expected_count) in [(BUYER, 1), ("gateway", 0)] {
         let member_key = derive_key(key_name).public_key();
         let endorsement =

@@ -44,7 +44,7 @@ async fn lose_all_disks_but_the_deposed_leaders(snapshot_interval_batches: u64) 
     fixture.cluster.config.replicas = replicas;
     member.execute(&build_purchases(&["shared-after-the-last-batch"])).await.unwrap();
     let member = member.with_timeout(Duration::from_millis(10));
-    let first_sequence = member.reserve_sequences(TAIL_TRADE_COUNT).await.unwrap();
+    let first_sequence = member.get_trade_sequence().await.unwrap();
     sleep_ms(100).await;
 
     for id in list_others(leader) {

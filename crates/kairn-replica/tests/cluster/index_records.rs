@@ -5,14 +5,11 @@ use kairn_replica::testing::derive_key;
 
 use crate::fixture::*;
 
-async fn send_with_key(
-    fixture: &Fixture,
-    sequence: u64,
-    command: &Command,
-    key: RequestKey,
-) -> Outcome {
+async fn send_with_key(fixture: &Fixture, command: &Command, key: RequestKey) -> Outcome {
+    let fields = CommandFields { request_key: Some(key), ..CommandFields::default() };
     let (client, payload) =
-        (&fixture.members[2], SignedCommand::encode_payload(command, Some(key)));
+        (&fixture.members[2], SignedCommand::encode_tagged_payload(command, &fields));
+    let sequence = client.get_identity().await.unwrap().next_sequence;
     let signed = SignedCommand::sign_payload(
         client.network_id(),
         Principal::Member(MemberId(2)),
@@ -28,7 +25,7 @@ async fn replica_rebuilt_from_a_snapshot_knows_a_request_and_its_outcome() {
     let mut fixture = Fixture::start().await;
     let command = Command::Revoke { asset: BOND };
     let key = RequestKey::new(b"key", &command);
-    let outcome = send_with_key(&fixture, 100, &command, key).await;
+    let outcome = send_with_key(&fixture, &command, key).await;
     assert_eq!(outcome, Outcome::Applied(Receipt::Revoked { amount: OPENING_BALANCE }));
     let replica = fixture.find_follower().await;
     fixture.wait_for_batch(replica, BatchId(10)).await;
@@ -36,7 +33,7 @@ async fn replica_rebuilt_from_a_snapshot_knows_a_request_and_its_outcome() {
     fixture.cluster.start_replica(replica);
     assert!(fixture.wait_for_status(replica, |status| status.is_serving).await.snapshot_index > 0);
 
-    let repeat = send_with_key(&fixture, 101, &command, key).await;
+    let repeat = send_with_key(&fixture, &command, key).await;
     let Outcome::Rejected(Rejection::RequestRepeated { log_index }) = repeat else {
         panic!("the repeat got {repeat:?}")
     };
@@ -73,8 +70,7 @@ async fn each_member_finds_only_its_own_trade_with_a_shared_id() {
         quantity: 1,
         amount: 1,
     };
-    let group = TradeGroup::pack(trade_date, [(trade_id.as_bytes(), terms)].into_iter());
-    fixture.members[2].execute(&Command::SubmitTrades(group)).await.unwrap();
+    fixture.members[2].execute(&build_rows(trade_date, terms, &["1001"])).await.unwrap();
     for (member, buyer) in [(0, 0), (1, 0), (2, 2), (3, 2)] {
         let view =
             fixture.members[usize::from(member)].get_trade(trade_date, trade_id).await.unwrap();

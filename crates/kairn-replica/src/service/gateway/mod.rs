@@ -27,7 +27,7 @@ impl SettlementService {
             let message = format!("the operator has admitted no gateway with key {}", caller.0);
             return Err(Status::unauthenticated(message));
         };
-        let mut access = self.authenticate(caller).await?;
+        let mut access = Access::authenticate(&self.node, &self.limits, caller.0).await?;
         access.reserve_submit_stream().map(|()| (access, id))
     }
 }

@@ -38,7 +38,7 @@ async fn logged_tag_counts_only_if_it_is_the_members_and_only_before_rules_5() {
         // No batch closes and no snapshot is taken, so every replica replays the entry.
         fixture.network.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
         crate::fixture::sleep_ms(2_000).await;
-        let command = fixture.sign_purchase("another key", 100);
+        let command = fixture.sign_purchase("another key", 0);
         let command_id = CommandId::new(&command, fixture.get_network_id());
         fixture.send_bundle(command, BUYER, (BUYER, 5)).await;
         let tags = fixture.create_keyring(tag_key_name, 5).create_authenticator(&command_id);

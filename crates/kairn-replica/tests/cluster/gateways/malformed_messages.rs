@@ -34,7 +34,7 @@ async fn start_without_gateway_process() -> GatewayFixture {
 
 /// The signature of the bundle's command is invalid, and its tags are not the member's.
 fn build_bundle(fixture: &GatewayFixture, id: u64) -> Bundle {
-    let command = fixture.sign_purchase("another key", 100 + id);
+    let command = fixture.sign_purchase("another key", id);
     let command_id = CommandId::new(&command, fixture.get_network_id());
     let endorsement = Endorsement {
         gateway: fixture.info.id,
@@ -103,7 +103,7 @@ async fn gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands() {
     let member = fixture.network.members[0].clone();
     member.execute(&Command::ReportReady).await.unwrap();
     let template =
-        SignedCommand { payload: vec![1; 16 << 10].into(), ..fixture.sign_purchase(BUYER, 100) };
+        SignedCommand { payload: vec![1; 16 << 10].into(), ..fixture.sign_purchase(BUYER, 0) };
     let flood = async {
         for bundle_index in 0..100 {
             let sequences = (0..100).map(|offset| 100 * (bundle_index + 1) + offset);
@@ -162,7 +162,7 @@ async fn gateway_and_replicas_serve_after_a_members_mutated_requests() {
         [(&gateway.address, gateway.key), (&replica.address, replica.key)].map(|(address, key)| {
             create_settlement_client(fixture.create_channel(BUYER, address, key))
         });
-    let command = encode(&fixture.sign_purchase("another key", 100));
+    let command = encode(&fixture.sign_purchase("another key", 0));
     let grant = encode(&build_subscription(&fixture).grant);
     let cursor = encode(&(1u32, 1u64));
     for seed in 0..get_fuzz_seed_count(300) {

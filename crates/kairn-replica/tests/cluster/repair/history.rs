@@ -747,12 +747,15 @@ async fn lookup_of_a_trade_that_waited_needs_none_of_the_batches_between() {
     let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
     fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
     let trade = fixture.purchase("held").await;
-    fixture.members[0].execute(&Command::Hold { trade }).await.unwrap();
+    fixture.members[0].execute(&build_instruction(trade, TradeInstruction::Hold)).await.unwrap();
     fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
     for batch in [20, 40] {
         fixture.wait_for_batch(replica, BatchId(batch)).await;
     }
-    fixture.members[0].execute(&Command::Release { trade }).await.unwrap();
+    fixture.members[0]
+        .execute(&build_instruction(trade, TradeInstruction::Release { accepted_terms: None }))
+        .await
+        .unwrap();
     for batch in [60, 80] {
         fixture.wait_for_batch(replica, BatchId(batch)).await;
     }
