@@ -45,7 +45,7 @@ pub(crate) struct Shared {
     pub next_sequence: tokio::sync::Mutex<Option<u64>>,
     /// Held while [`Client::execute`] has a command of a member's ordered stream in flight.
     pub stream_lock: tokio::sync::Mutex<()>,
-    /// Whether the client last saw the network with a member's ordered streams.
+    /// Whether the client has seen the network with a member's ordered streams.
     pub has_seen_ordered_streams: AtomicBool,
     pub submitter: OnceLock<SubmitterHandle>,
     _topology_poller: AbortOnDropHandle<()>,

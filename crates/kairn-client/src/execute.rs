@@ -87,6 +87,9 @@ impl Client {
 
     /// Returns whether the client signs for a member, and the network has rules 6.
     async fn has_ordered_streams(&self) -> Result<bool, ClientError> {
+        if self.shared.has_seen_ordered_streams.load(Ordering::Relaxed) {
+            return Ok(true);
+        }
         let is_ordered = matches!(self.get_principal().await?, Principal::Member(_))
             && Rules::new(self.get_network().await?.rules_version).has(Capability::OrderedStreams);
         self.shared.has_seen_ordered_streams.store(is_ordered, Ordering::Relaxed);
@@ -206,9 +209,7 @@ impl Client {
         let history_epoch = network
             .filter(|network| Rules::new(network.rules_version).has(capability))
             .and_then(|network| Some(network.epochs.last()?.id));
-        let payload = if self.shared.has_seen_ordered_streams.load(Ordering::Relaxed)
-            || self.has_ordered_streams().await?
-        {
+        let payload = if self.has_ordered_streams().await? {
             let fields = CommandFields { history_epoch, ..CommandFields::default() };
             SignedCommand::encode_tagged_payload(command, &fields)
         } else {

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use kairn_protocol::{BatchId, MemberId, TradeNumber, TradeStatus};
+use kairn_protocol::{BatchId, BatchReport, Capability, MemberId, TradeNumber, TradeStatus};
 use parking_lot::Mutex;
 use tonic::Status;
 
@@ -70,6 +70,14 @@ pub(super) async fn find_trade_status(
     Err(to_unavailable(format!("this replica's history has no outcome of trade {number}")))
 }
 
+/// From rules 6, an earlier trade that becomes eligible counts as one of the batch's new trades.
+fn ends_no_earlier_trade(report: BatchReport) -> bool {
+    let has_late_joins = report.certificate.result.rules().has(Capability::EligibleTrades);
+    let counts = report.counts;
+    counts.cancelled_count == 0
+        && (counts.settled_count == 0 || (counts.retried_count == 0 && !has_late_joins))
+}
+
 struct Search {
     party: MemberId,
     number: TradeNumber,
@@ -107,8 +115,7 @@ impl Search {
         let (number, is_first_batch) = (self.number, batch_id == self.number.batch_id());
         // A report is far shorter than a dealer's statement.
         if !is_first_batch
-            && history::find_report(node, batch_id)?
-                .is_some_and(|it| it.counts.retried_count == 0 && it.counts.cancelled_count == 0)
+            && history::find_report(node, batch_id)?.is_some_and(ends_no_earlier_trade)
         {
             return Ok(None);
         }

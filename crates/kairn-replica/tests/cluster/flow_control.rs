@@ -55,13 +55,21 @@ fn build_group(side: Side, counterparty: MemberId, group_index: u64) -> Command 
     build_rows(get_trade_date(), terms, &trade_ids)
 }
 
-/// Buys from member 1 in `group_count` groups, of which 16 are in flight.
+/// Buys from member 1 in `group_count` groups, of which 16 are in flight. It repeats a group until
+/// none of its rows is deferred.
 async fn submit_flood(member: Client, group_count: u64) {
     let member = member.with_timeout(Duration::from_secs(300));
-    let first_sequence = member.get_trade_sequence().await.unwrap();
+    let next_sequence = AtomicU64::new(member.get_trade_sequence().await.unwrap());
     let submit_group = async |group_index| {
         let command = build_group(Side::Buy, MemberId(1), group_index);
-        member.execute_with_sequence(&command, first_sequence + group_index).await.unwrap();
+        while let Receipt::Rows(results) = member
+            .execute_with_sequence(&command, next_sequence.fetch_add(1, Relaxed))
+            .await
+            .unwrap()
+            && results.iter().any(|result| matches!(result, Ok(RowResult::Deferred(_))))
+        {
+            sleep_ms(1_000).await;
+        }
     };
     stream::iter(0..group_count).for_each_concurrent(16, submit_group).await;
 }
@@ -303,14 +311,13 @@ async fn start_with_shared_delay() -> (Fixture, Arc<AtomicU64>, u64) {
 #[tokio::test(start_paused = true)]
 async fn leader_keeps_leading_through_a_minute_of_overload() {
     let (mut fixture, delay_ms, term) = start_with_shared_delay().await;
-    let start = tokio::time::Instant::now();
     delay_ms.store(1_000, Relaxed);
-    // The smallest batches keep the flood waiting at the leader throughout.
+    // The smallest batches keep the flood waiting throughout.
     let parameters =
         Parameters { max_batch_trades: 1, ..fixture.cluster.config.genesis.parameters.clone() };
     fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
-    submit_flood(fixture.members[0].clone(), 70).await;
-    assert!(start.elapsed() > Duration::from_secs(60), "{:?}", start.elapsed());
+    let flood = submit_flood(fixture.members[0].clone(), 70);
+    assert!(tokio::time::timeout(Duration::from_secs(65), flood).await.is_err());
     assert_eq!(fixture.wait_for_status(ReplicaId(1), |it| it.is_serving).await.term, term);
 }
 

@@ -38,7 +38,8 @@ async fn trade_whose_hold_was_confirmed_does_not_settle_after_a_lost_majority() 
         sleep_ms(delay_ms).await;
         fixture.cluster.network.set_host_isolated(&get_replica_host(leader), true);
         let hold = build_instruction(number, TradeInstruction::Hold);
-        if fixture.members[0].execute(&hold).await.is_err() {
+        let applied = Receipt::InstructionOutcomes(vec![InstructionOutcome::Applied(number)]);
+        if fixture.members[0].execute(&hold).await.ok() != Some(applied) {
             continue;
         }
         confirmed_count += 1;

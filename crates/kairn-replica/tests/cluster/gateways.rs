@@ -335,10 +335,10 @@ async fn gateway_key_writes_nothing_reads_no_account_and_stops_working_once_remo
         let error = operator.execute(&Command::SetGateway(conflict)).await.unwrap_err();
         assert!(error.to_string().contains("already registered"), "{error}");
     }
-    assert_applied(fixture.submit_purchase(0).await);
+    assert_applied(fixture.submit_purchase(1).await);
     operator.execute(&Command::RemoveGateway { gateway: GatewayId(1) }).await.unwrap();
     sleep_ms(50).await;
-    assert_eq!(fixture.submit_purchase(1).await.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(fixture.submit_purchase(2).await.unwrap_err().code(), Code::Unavailable);
 }
 
 #[tokio::test(start_paused = true)]
