@@ -1,6 +1,8 @@
 //! A hook through which a simulation or an embedding program follows a member node.
 
-use kairn_protocol::{AssetAmount, FundingCall, LogIndex, RecordedCommand, TradeAcks, TradeGroup};
+use kairn_protocol::{
+    AssetAmount, FundingCall, LogIndex, RecordedCommand, TradeAck, TradeDate, TradeId,
+};
 
 use crate::{BookedTrade, SettledBatch};
 
@@ -9,8 +11,8 @@ use crate::{BookedTrade, SettledBatch};
 /// The methods with a `log_index` are called in stream order. After a restart or a rewind they
 /// repeat from the last checkpoint, which on an empty disk is the replicas' copy, if they have one.
 pub trait Observer: Send + Sync {
-    /// Called once per group and process, also for a group that was resent from the outbox.
-    fn on_trades_acknowledged(&self, _group: &TradeGroup, _acks: &TradeAcks) {}
+    /// Called with the final result of each row that this process has sent, also from a stored outbox.
+    fn on_trade_answered(&self, _trade_date: TradeDate, _trade_id: &TradeId, _ack: TradeAck) {}
     fn on_trade_received(&self, _log_index: LogIndex, _trade: &BookedTrade) {}
     /// Called for every recorded command, trade groups included.
     fn on_command_recorded(&self, _log_index: LogIndex, _command: &RecordedCommand) {}

@@ -149,8 +149,9 @@ impl Client {
     /// Queues `command` at once, and sends it until it is applied or rejected. At the timeout the
     /// result is [`ClientError::OutcomeUnknown`].
     ///
-    /// Commands are sent in order of sequence, but a trade group or a refused command may be overtaken.
-    /// A sequence is held back while one that is `SEQUENCE_WINDOW` below it has no outcome.
+    /// Commands are sent in order of sequence, but a trade group or a refused command may be overtaken. In a
+    /// member's ordered stream, none is sent while an earlier one is refused. A sequence is held back while
+    /// one of its stream that is `SEQUENCE_WINDOW` below it has no outcome.
     pub fn submit(&self, command: SignedCommand) -> Submission {
         self.get_submitter().submit_command(command, self.compute_deadline())
     }
@@ -162,23 +163,6 @@ impl Client {
     /// Like [`Self::submit`], but it fails only if the network denies the client.
     pub fn submit_without_timeout(&self, command: SignedCommand) -> Submission {
         self.get_submitter().submit_command(command, None)
-    }
-
-    /// Like [`Self::submit_without_timeout`], but `command` is not sent while an earlier one of this method
-    /// is refused.
-    pub fn submit_in_order(&self, command: SignedCommand) -> Submission {
-        self.get_submitter().queue_command(command, None, true)
-    }
-
-    /// For the next `duration`, sends no group again that was refused for a full batch or a quota. It
-    /// replaces an earlier call's duration.
-    pub fn defer_refused_groups(&self, duration: Duration) {
-        self.shared.submitter.get().inspect(|submitter| submitter.defer_refused_groups(duration));
-    }
-
-    /// Returns the last refusal of the command with `sequence`, while that has no outcome.
-    pub fn get_refusal(&self, sequence: u64) -> Option<kairn_protocol::Refusal> {
-        self.shared.submitter.get()?.get_refusal(sequence)
     }
 
     /// Like [`Self::submit_without_timeout`], but also sends `command` to a replica if it is late. It is

@@ -85,6 +85,18 @@ impl Directory {
         &self.parameters
     }
 
+    /// Returns the view for [`DirectoryCache::from_view`]. It lists no replica.
+    pub fn to_view(&self) -> DirectoryView {
+        let assets = self.assets.names.iter().zip(self.issuers.iter());
+        DirectoryView {
+            bics: self.members.names.iter().map(|bic| bic.to_string()).collect(),
+            instruments: assets.skip(1).map(|(isin, issuer)| (isin.to_string(), *issuer)).collect(),
+            suspended_members: self.suspended_members.clone(),
+            replicas: Vec::new(),
+            parameters: self.parameters.clone(),
+        }
+    }
+
     /// Appends the names of `view`. The lists are copied only if they grow.
     fn extend_with_view(&mut self, currency: &str, view: DirectoryView) {
         let cash = self.issuers.is_empty().then(|| (currency.to_owned(), IssuerId::CENTRAL_BANK));
@@ -109,6 +121,13 @@ pub struct DirectoryCache {
 }
 
 impl DirectoryCache {
+    /// Returns a cache that starts with the names of a whole `view`.
+    pub fn from_view(currency: &str, view: DirectoryView) -> Self {
+        let mut directory = Directory::default();
+        directory.extend_with_view(currency, view);
+        Self { current: RwLock::new(Arc::new(directory)), ..Self::default() }
+    }
+
     /// Returns the directory without I/O. It is empty before the first refresh.
     pub fn get(&self) -> Arc<Directory> {
         self.current.read().clone()

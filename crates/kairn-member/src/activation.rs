@@ -1,38 +1,31 @@
 //! Reports the rules that this build implements, and waits until the network has those that it needs.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use kairn_client::{Client, ClientError};
+use kairn_client::Client;
 use kairn_protocol::{Capability, Command, MemberId, Rules};
 use parking_lot::Mutex;
 
-use crate::{
-    MemberError,
-    context::Context,
-    continuity::retry_query,
-    disk::Disk,
-    role::{NodeRole, find_start_role},
-};
+use crate::{MemberError, context::Context, continuity::retry_query};
 
 /// The newest rules whose events the books can follow.
-const SUPPORTED_RULES: Rules = Rules::new(6);
+const SUPPORTED_RULES: Rules = Capability::EligibleTrades.first_rules();
 const _: () = assert!(SUPPORTED_RULES.includes(Rules::NEWEST));
 /// The oldest rules under which the node runs. It has no code to send commands under earlier ones.
-const REQUIRED_RULES: Rules = Capability::IdInstructions.first_rules();
+const REQUIRED_RULES: Rules = Capability::OrderedStreams.first_rules();
 const REPORT: Command = Command::ReportRules { version: SUPPORTED_RULES.version() };
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const ROW_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a starting node waits for an activation, if it does. The API gives it to each request.
 pub type ActivationProblem = Mutex<Option<String>>;
 
-/// Waits until [`REQUIRED_RULES`] are active, and returns whether it had to. It does not open the outbox, which keeps its trades.
-///
-/// Meanwhile a node that would start as the active one reports its rules, which the activation needs.
-pub async fn wait_for_required_rules(
+/// Waits until [`REQUIRED_RULES`] are active, and returns whether it had to. It changes no file, so release 0.6.0
+/// can still run on the directory.
+pub(crate) async fn wait_for_required_rules(
     client: &Client,
-    disk: &Arc<Disk>,
-    (member, is_standby): (MemberId, bool),
+    member: MemberId,
     problem: &ActivationProblem,
 ) -> Result<bool, MemberError> {
     loop {
@@ -48,31 +41,28 @@ pub async fn wait_for_required_rules(
         if problem.lock().replace(message.clone()).as_ref() != Some(&message) {
             tracing::warn!(%member, "{message}");
         }
-        let view = retry_query(|| client.get_node(member)).await?;
-        if network.accepts_member_reports
-            && !Rules::new(view.reported_rules).includes(SUPPORTED_RULES)
-            && find_start_role(disk, is_standby, &view).await? == NodeRole::Active
-        {
-            match client.execute(&REPORT).await {
-                Err(error @ ClientError::UnknownKey(_)) => return Err(error.into()),
-                Err(error) => tracing::warn!(%member, %error, "cannot report the node's rules"),
-                Ok(_) => {}
-            }
-        }
         tokio::time::sleep(ACTIVATION_POLL_INTERVAL).await;
     }
 }
 
-/// Reports the rules of a running node. The operator cannot activate newer rules than every member has
-/// reported, or reinstate a member that lacks them.
-pub async fn report_rules(context: &Context, genesis_rules: Rules) -> Result<(), MemberError> {
+/// Reports the node's rules. After an activation, none of the member's trades settles until then, so the report
+/// follows the rows that the node has recovered, which may dispute a trade.
+pub(crate) async fn report_rules(
+    context: &Context,
+    genesis_rules: Rules,
+) -> Result<(), MemberError> {
     let Context { client, member, .. } = context;
+    let end_serial = context.outbox.read(|outbox| outbox.get_next_serial());
     while !genesis_rules.includes(SUPPORTED_RULES) {
         context.wait_until_acting().await;
         let reported_rules = retry_query(|| client.get_node(*member)).await?.reported_rules;
-        if Rules::new(reported_rules).includes(SUPPORTED_RULES)
-            || context.send_policy_command(REPORT, None).await?
-        {
+        if Rules::new(reported_rules).includes(SUPPORTED_RULES) {
+            break;
+        }
+        while context.outbox.read(|outbox| outbox.has_unchecked_rows(end_serial)) {
+            tokio::time::sleep(ROW_POLL_INTERVAL).await;
+        }
+        if context.send_policy_command(REPORT, None).await? {
             break;
         }
         tokio::time::sleep(REPORT_RETRY_INTERVAL).await;

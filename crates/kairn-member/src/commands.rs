@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use kairn_client::ClientError;
-use kairn_protocol::{Command, LogIndex, Outcome, Receipt, Rejection, RequestKey};
+use kairn_outbox::{CommandRequest, OutboxError, OutboxState, RequestStart};
+use kairn_protocol::{
+    Command, CommandFields, CommandStream, LogIndex, Outcome, Receipt, Rejection, RequestKey,
+    RequestVersion,
+};
 use tokio::sync::{RwLockWriteGuard, oneshot};
 
 use crate::{
@@ -11,8 +15,6 @@ use crate::{
     context::{Context, Progress},
     continuity::{retry_query, wait_for_identity},
     legacy,
-    outbox::{CommandRequest, OutboxState},
-    request_order::{Change, RequestStart},
 };
 
 /// The stream shows a command sooner, unless its replica lags or omits the command.
@@ -21,37 +23,40 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 impl Context {
     /// The command may be sent again after a loss of data, when its ids and trade numbers mean others, or
     /// a rejection for a lost deposit would use up its key.
-    pub fn create_request(
+    fn create_request(
         &self,
         command: &Command,
-        key: Option<RequestKey>,
+        request_key: Option<RequestKey>,
+        version: RequestVersion,
     ) -> Result<CommandRequest, Rejection> {
-        CommandRequest::new(command, key, self.history_epoch)
+        let (history_epoch, version) = (Some(self.history_epoch), Some(version));
+        let mut request =
+            CommandRequest::new(command, &CommandFields { history_epoch, version, request_key })?;
+        request.is_evidence = matches!(command, Command::ReportFundingEnabled { .. });
+        Ok(request)
     }
 
     /// Executes a command of the back office, or returns the result of the first one with `key`.
-    /// It fails with [`MemberError::RequestSuperseded`] if a later request has superseded one of `changes`.
+    /// It fails with [`MemberError::RequestSuperseded`] if a request after `start` has changed the same setting.
     pub async fn execute_back_office_command(
         &self,
         command: Command,
         key: Option<RequestKey>,
-        changes: Option<(RequestStart, Vec<Change>)>,
+        start: RequestStart,
     ) -> Result<Receipt, MemberError> {
         self.role.check_active()?;
-        let mut request = self.create_request(&command, key)?;
-        request.precondition.request = changes.filter(|(_, changes)| !changes.is_empty());
-        let Some(key) = key else {
-            // Only the node's own answers yield to a manual authorisation.
-            request.precondition.authorised_batch = None;
-            return self.send_back_office_request(request).await;
-        };
+        let request = self.send_back_office_request(command, key, start);
+        let Some(key) = key else { return request.await };
         let result = match legacy::find_result(self, key).await {
             Some(result) => result,
-            None => self.send_back_office_request(request).await,
+            None => request.await,
         };
         if matches!(
             result,
-            Ok(_) | Err(MemberError::Rejected(_) | MemberError::IdempotencyKeyReused)
+            Ok(_)
+                | Err(MemberError::Rejected(_)
+                    | MemberError::RequestSuperseded
+                    | MemberError::IdempotencyKeyReused)
         ) {
             self.confirm_known_results();
         }
@@ -62,9 +67,7 @@ impl Context {
                 ClientError::InvalidResponse("a repeated request has no outcome".to_owned()).into()
             }),
             // An earlier attempt may have applied since the caller looked for its result.
-            Err(error @ (MemberError::RequestSuperseded | MemberError::StaleOrderToken)) => {
-                self.find_result(key).await?.ok_or(error)
-            }
+            Err(error @ MemberError::StaleOrderToken) => self.find_result(key).await?.ok_or(error),
             result => result,
         }
     }
@@ -84,7 +87,7 @@ impl Context {
         match first.outcome {
             _ if first.request != key.request => Err(MemberError::IdempotencyKeyReused),
             Outcome::Applied(receipt) => Ok(Some(receipt)),
-            Outcome::Rejected(rejection) => Err(rejection.into()),
+            Outcome::Rejected(rejection) => Err(OutboxError::from(rejection).into()),
             Outcome::Refused(refusal) => {
                 Err(ClientError::InvalidResponse(format!("a stored refusal: {refusal}")).into())
             }
@@ -96,46 +99,60 @@ impl Context {
     pub fn confirm_known_results(&self) {
         let known_sequence = self.identity.lock().next_sequence.saturating_sub(1);
         let sequence = known_sequence.max(self.role.get_state().epoch.claim_sequence());
-        self.outbox.update(|it| it.record_confirmation(sequence.max(it.applied_sequence())));
+        self.outbox.update(|it| {
+            it.record_confirmation(sequence.max(it.get_answered_sequence(CommandStream::Control)));
+        });
     }
 
-    /// Sends `request` ahead of all queued trades, and waits for its final outcome.
-    pub async fn send_request(&self, request: CommandRequest) -> Result<Receipt, MemberError> {
+    /// Sends `request` on the control stream, and waits for its final outcome.
+    async fn send_request(&self, request: CommandRequest) -> Result<Receipt, MemberError> {
         let (reply, receiver) = oneshot::channel();
-        self.outbox.update(|outbox| outbox.push_request(request, reply));
-        receiver.await.map_err(|_| MemberError::Stopped)?
+        self.outbox.update(|outbox| outbox.push_command(request, reply));
+        let result = receiver.await.map_err(|_| MemberError::Stopped)?;
+        result.map_err(|error| self.outbox.convert_error(error))
     }
 
     async fn send_back_office_request(
         &self,
-        mut request: CommandRequest,
+        command: Command,
+        key: Option<RequestKey>,
+        start: RequestStart,
     ) -> Result<Receipt, MemberError> {
-        request.back_office_guard = Some(self.back_office_lock.clone().read_owned().await);
+        let guard = self.back_office_lock.clone().read_owned().await;
+        let mut request = self.create_request(&command, key, self.order.get_version(&start)?)?;
+        (request.shared_key, request.is_evidence) = (key, true);
+        request.back_office_guard = Some(Box::new(guard));
         self.send_request(request).await
     }
 
-    /// Sends a command that the node derives from its books. Returns whether it applied, and an error
-    /// only if the node must stop, or if a manual authorisation supersedes an automatic one.
+    /// Sends a command that the node derives from its books, as its latest request. Returns whether it applied,
+    /// and an error only if the node must stop.
     pub async fn send_policy_command(
         &self,
         command: Command,
         marker: Option<RequestKey>,
     ) -> Result<bool, MemberError> {
-        self.send_policy_request(CommandRequest {
-            key: None,
-            ..self.create_request(&command, marker)?
-        })
-        .await
+        let version = self.order.get_version(&self.order.start_request(None))?;
+        self.send_versioned_command(command, marker, version).await
     }
 
-    /// Like [`Self::send_policy_command`], for a request that may have a precondition.
-    pub async fn send_policy_request(&self, request: CommandRequest) -> Result<bool, MemberError> {
-        match self.send_request(request).await {
+    /// Like [`Self::send_policy_command`], under `version`.
+    pub(crate) async fn send_versioned_command(
+        &self,
+        command: Command,
+        marker: Option<RequestKey>,
+        version: RequestVersion,
+    ) -> Result<bool, MemberError> {
+        match self.send_request(self.create_request(&command, marker, version)?).await {
             Ok(_) => return Ok(true),
-            Err(MemberError::Rejected(
-                Rejection::FundingNotOpen(_) | Rejection::FundingStopped,
-            ))
-            | Err(MemberError::Standby | MemberError::Superseded { .. }) => {}
+            Err(
+                MemberError::Rejected(Rejection::FundingNotOpen(_) | Rejection::FundingStopped)
+                | MemberError::RequestSuperseded
+                | MemberError::Standby
+                | MemberError::Superseded { .. },
+            ) => {}
+            // The node's owner is about to stop it, and the next node repeats the command.
+            Err(MemberError::Restarting) => return Err(MemberError::Stopped),
             Err(MemberError::Rejected(rejection)) => {
                 tracing::warn!(member = %self.member, %rejection, "a command of the node was rejected");
             }
@@ -151,7 +168,7 @@ impl Context {
         self.wait_for_books().await.map(|()| guard)
     }
 
-    /// Waits until the books show every command that has an outcome now, other than a group that holds nothing.
+    /// Waits until the books show every command that has an outcome now, other than a group without a conflict.
     pub async fn wait_for_books(&self) -> Result<(), MemberError> {
         let passed = self.outbox.update(OutboxState::create_books_barrier);
         if tokio::time::timeout(STREAM_TIMEOUT, passed).await.is_err() {

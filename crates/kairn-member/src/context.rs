@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use kairn_client::{Client, DirectoryCache};
+use kairn_outbox::RequestOrder;
 use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
@@ -14,7 +15,6 @@ use crate::{
     funding::FundingSwitch,
     metrics::Metrics,
     outbox::Outbox,
-    request_order::RequestOrder,
     role::{NodeRole, SharedRole},
 };
 
@@ -30,7 +30,7 @@ pub struct Progress {
     pub held: HeldCertificate,
     /// See [`Books::is_funding_enabled`].
     pub is_funding_enabled: bool,
-    /// The sequence of the command that last set the funding switch, or 0.
+    /// The version of the command that last set the funding switch, or 0.
     pub switch_sequence: u64,
     pub has_policy_holds: bool,
 }
@@ -76,8 +76,8 @@ pub struct Context {
     /// The node stops when this epoch ends.
     pub history_epoch: HistoryEpochId,
     /// Its ids are valid only in `history_epoch`, so the next node of this process must not reuse it.
-    pub directory: DirectoryCache,
-    pub role: SharedRole,
+    pub directory: Arc<DirectoryCache>,
+    pub role: Arc<SharedRole>,
     /// Notified when a batch freezes or closes, or the funding switch, an agreement or the role changes.
     pub funding_changed: Notify,
     pub funding_switch: Arc<FundingSwitch>,

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NodeEpoch,
-    RecordedCommand, is_in_history,
+    BatchId, Certificate, CommandStream, HistoryEpoch, HistoryEpochId, Identity, LogIndex,
+    NodeEpoch, RecordedCommand, is_in_history,
 };
 
 use crate::{
@@ -59,7 +59,6 @@ pub fn check_epoch(
 pub async fn store_outbox_epoch(
     context: &Context,
     epochs: &[HistoryEpoch],
-    has_unanswered_trades: bool,
 ) -> Result<(), MemberError> {
     let epoch = epochs[epochs.len() - 1];
     let get_file = || ValueFile::new("history-epoch", b"KAIRNMHE");
@@ -67,7 +66,7 @@ pub async fn store_outbox_epoch(
     if stored.unwrap_or_default() == epoch.id {
         return Ok(());
     }
-    if has_unanswered_trades {
+    if context.outbox.read(|outbox| outbox.count_rows()) > 0 {
         return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
     }
     check_results_survived(context, epochs, stored.unwrap_or_default()).await?;
@@ -81,18 +80,42 @@ async fn check_results_survived(
     epochs: &[HistoryEpoch],
     previous_epoch: HistoryEpochId,
 ) -> Result<(), MemberError> {
-    let sequence = context.outbox.read(|outbox| outbox.applied_sequence());
-    if sequence == 0 {
+    let sequences = get_answered_sequences(context);
+    if sequences == [0, 0] {
         return Ok(());
     }
     let later_epochs = epochs.iter().rev().take_while(|epoch| epoch.id != previous_epoch);
     let fork_index = later_epochs.map(|epoch| epoch.first_index).min().unwrap_or_default();
     let cursors = fork_index.saturating_sub(1)..context.identity.lock().log_index;
-    let is_later = |recorded: RecordedCommand| recorded.command.sequence >= sequence;
+    let is_later = |RecordedCommand { command, .. }| {
+        let own_stream = sequences[CommandStream::from_sequence(command.sequence) as usize];
+        let epoch = sequences.map(NodeEpoch::from_sequence).into_iter().max();
+        (own_stream > 0 && command.sequence >= own_stream)
+            || Some(NodeEpoch::from_sequence(command.sequence)) > epoch
+    };
     match has_confirmed_command(&context.client, context.member, cursors, is_later).await? {
         true => Err(Rollback::UnverifiableResults(previous_epoch).into()),
         false => Ok(()),
     }
+}
+
+/// Returns the highest sequence with an outcome of each [`CommandStream`], or 0.
+pub(crate) fn get_answered_sequences(context: &Context) -> [u64; 2] {
+    let streams = [CommandStream::Control, CommandStream::Trades];
+    context.outbox.read(|outbox| streams.map(|stream| outbox.get_answered_sequence(stream)))
+}
+
+/// Fails if the ledger lacks the trade group with `answered_sequence`, which is 0 if there is none.
+pub(crate) async fn check_trade_stream(
+    client: &Client,
+    answered_sequence: u64,
+) -> Result<(), MemberError> {
+    if answered_sequence > 0
+        && retry_query(|| client.get_trade_sequence()).await? <= answered_sequence
+    {
+        return Err(Rollback::Acknowledgement(answered_sequence).into());
+    }
+    Ok(())
 }
 
 /// Compares the linearizable `identity` with what the member held before it asked.
@@ -120,9 +143,10 @@ pub async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certi
 
 pub async fn check_continuity(context: &Context) -> Result<(), MemberError> {
     let progress = *context.progress.borrow();
-    let applied_sequence = context.outbox.read(|outbox| outbox.applied_sequence());
+    let [applied_sequence, trade_sequence] = get_answered_sequences(context);
     let identity = wait_for_identity(&context.client).await?;
     check_identity(&identity, &progress, applied_sequence)?;
+    check_trade_stream(&context.client, trade_sequence).await?;
     let epochs = wait_for_epochs(&context.client).await?;
     check_epoch(&epochs, context.history_epoch, progress.cursor)?;
     if epochs[epochs.len() - 1].id != context.history_epoch {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kairn_client::ClientError;
+use kairn_outbox::OutboxError;
 use kairn_protocol::{
     BatchId, HistoryEpochId, LogIndex, NodeEpoch, Principal, Rejection, TradeDate,
 };
@@ -28,28 +29,8 @@ pub enum MemberError {
          nothing: repeat the request unless a later one has replaced it"
     )]
     StaleOrderToken,
-    #[error(
-        "trade {0} conflicts with the counterparty's, which may have been released since the first \
-         attempt of this submission. This attempt took no row, so that trade may not be held: submit \
-         the rows again to hold it, or without that row to leave it released"
-    )]
-    RepeatConflictsWithRelease(String),
-    #[error(
-        "this node was not promoted: its queued trade {0} conflicts with the counterparty's, which may \
-         have been released since. `kairn queued` lists the queued trades. To let them hold such trades, \
-         repeat the promotion with --hold-released (holds_released_trades=true), and then release again \
-         those that are to settle"
-    )]
-    QueuedRowConflictsWithRelease(String),
-    #[error(
-        "the node is reading its event stream for releases that a conflicting row could undo, and \
-         changed nothing: repeat the request"
-    )]
-    BooksBehind,
-    #[error(
-        "the node cannot search its queued trades during a promotion or a restart: repeat the request"
-    )]
-    OutboxNotIndexed,
+    #[error("the node is restarting with a new key, and has signed nothing: repeat the request")]
+    Restarting,
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(
@@ -123,6 +104,25 @@ pub enum Rollback {
 impl From<Rollback> for MemberError {
     fn from(rollback: Rollback) -> Self {
         Self::RolledBack(rollback)
+    }
+}
+
+impl From<OutboxError> for MemberError {
+    fn from(error: OutboxError) -> Self {
+        match error {
+            OutboxError::Rejected(Rejection::Superseded) | OutboxError::RequestSuperseded => {
+                Self::RequestSuperseded
+            }
+            OutboxError::Rejected(rejection) => rejection.into(),
+            OutboxError::Stopped => Self::Stopped,
+            OutboxError::NotActive => Self::Standby,
+            OutboxError::Full => Self::OutboxFull,
+            OutboxError::KeyReplaced => Self::Restarting,
+            OutboxError::OutcomeForgotten(sequence) => {
+                ClientError::OutcomeUnknown { sequence, cause: error.to_string() }.into()
+            }
+            OutboxError::StaleOrderToken => Self::StaleOrderToken,
+        }
     }
 }
 

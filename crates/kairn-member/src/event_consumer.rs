@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Fuse};
 use kairn_client::EventPage;
+use kairn_outbox::KnownTrade;
 use kairn_protocol::{BatchId, CertificateError, Genesis, Identity, LogIndex, ReplicaId};
 use tokio::time::Instant;
 
@@ -20,8 +21,6 @@ use crate::{
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
 const INLINE_PAGE_BYTES: usize = 16 << 10;
-/// A page of this size takes a time in proportion to its trades, unless it holds a call or a statement.
-const TIMED_PAGE_BYTES: usize = 256 << 10;
 const REREAD_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) async fn consume_events(
@@ -64,12 +63,18 @@ pub(crate) async fn consume_events(
                 continue;
             }
         };
-        let (replica, page_bytes, start_time) = (page.replica, page.frames.len(), Instant::now());
-        stream_bytes += page_bytes as u64;
+        let replica = page.replica;
+        stream_bytes += page.frames.len() as u64;
         let AppliedPage { result, update, progress, checkpoint, last_call } =
             apply_page(context, page).await;
-        let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
-            update;
+        let BooksUpdate {
+            recorded,
+            notices,
+            statements,
+            days,
+            has_funding_changed,
+            has_epoch_changed,
+        } = update;
         check_held_certificate(context, &statements)?;
         // A node that catches up repeats statements that an earlier process may have verified.
         for record in statements.iter().filter(|_| context.progress.borrow().is_current()) {
@@ -77,10 +82,16 @@ pub(crate) async fn consume_events(
             let _ = verifications.try_send((batch_id, Instant::now()));
         }
         let Progress { cursor, settled_batch, .. } = progress;
-        let is_timed =
-            page_bytes >= TIMED_PAGE_BYTES && !has_funding_changed && statements.is_empty();
-        let booking_time = is_timed.then(|| start_time.elapsed());
-        context.outbox.update(|outbox| outbox.handle_stream(&recorded, cursor, booking_time));
+        let notices = notices.into_iter().map(KnownTrade::from).collect();
+        context.outbox.update(|outbox| {
+            let now = Instant::now();
+            outbox.handle_stream(&recorded, cursor, now);
+            outbox.handle_notices(notices, now);
+            // A freeze ends a full batch, and a settlement frees the quotas.
+            if has_funding_changed || !statements.is_empty() {
+                outbox.retry_deferred_rows(now);
+            }
+        });
         let previous_batch = context.progress.send_replace(progress).settled_batch;
         assert!(
             previous_batch <= settled_batch,

@@ -1,11 +1,12 @@
 //! What the data directory knows of the last process that was active on it.
 
-use kairn_protocol::{Digest, HistoryEpochId, NodeEpoch};
+use kairn_protocol::{CommandStream, Digest, HistoryEpochId, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     MemberError, Rollback,
     context::Context,
+    continuity::retry_query,
     disk::{Disk, ValueFile},
 };
 
@@ -34,7 +35,14 @@ pub(crate) async fn check_last_run(context: &Context) -> Result<(), MemberError>
         return Err(Rollback::UnstoredAnswers(run.history_epoch).into());
     }
     let sequence = context.identity.lock().next_sequence.saturating_sub(1);
-    context.outbox.update(|outbox| outbox.record_confirmation(sequence));
+    let trade_sequence = retry_query(|| context.client.get_trade_sequence()).await?;
+    context.outbox.update(|outbox| {
+        outbox.record_confirmation(sequence);
+        // The sequence before the first of a trade stream belongs to the control stream.
+        if CommandStream::from_sequence(trade_sequence - 1) == CommandStream::Trades {
+            outbox.record_confirmation(trade_sequence - 1);
+        }
+    });
     Ok(())
 }
 

@@ -11,10 +11,6 @@
 //! no acknowledgement, and no queue of trades delays an authorisation. Of a member's nodes only the
 //! active one signs; see [`NodeRole`].
 
-// `node_fixture` names this crate as the integration tests do.
-#[cfg(test)]
-extern crate self as kairn_member;
-
 pub mod activation;
 mod archive;
 mod commands;
@@ -28,21 +24,16 @@ mod error;
 mod event_consumer;
 mod finality_reports;
 pub mod funding;
+mod host;
+mod instructions;
 mod last_run;
 pub mod legacy;
 mod liveness;
 mod metrics;
 mod node;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../tests/node/fixture.rs"]
-mod node_fixture;
 pub mod outbox;
 mod rebuild;
-mod recent_submissions;
-pub mod released_conflicts;
 mod remote_checkpoint;
-pub mod request_order;
 pub mod role;
 pub mod statement;
 
@@ -50,6 +41,8 @@ pub use config::{ApiConfig, MemberConfig};
 pub use confirmed_page::read_confirmed_page;
 pub use error::{MemberError, Rollback};
 pub use funding::{FundingDecision, FundingPolicy, FundingRule};
+pub use host::{NodeHost, TradeIntake};
+pub use instructions::{InstructedTrade, MAX_KEYED_INSTRUCTIONS};
 pub use kairn_books as books;
 pub use kairn_books::{
     BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
@@ -57,10 +50,12 @@ pub use kairn_books::{
     RolledTrades, RolledTradesVersion, SettledBatch, TradeInstructions, TradeOutcome,
 };
 pub use kairn_http::TlsConfig;
-pub use node::{MemberNode, NodeConfig, NodeOptions};
-pub use outbox::{
-    Delay, MAX_QUEUED_TRADES, NewTrade, OutboxStatus, Submission, SubmissionProgress,
+pub use kairn_outbox::{
+    NewRow, NewTrade, OrderToken, OutboxError, RequestOrder, RequestStart, Submission,
+    SubmissionProgress, Topic,
 };
+pub use node::{MemberNode, NodeConfig, NodeOptions};
+pub use outbox::{Delay, MAX_QUEUED_TRADES, Outbox, OutboxStatus};
 pub use role::NodeRole;
 pub use statement::{
     VerificationError, VerificationReport, verify_daily_statement, verify_statement_file,

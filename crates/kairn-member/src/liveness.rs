@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use kairn_protocol::{
-    Command, NodeEpoch, Outcome, Principal, RecordedCommand, RequestKey, SignedCommand,
-    limits::SEQUENCE_WINDOW,
+    Command, CommandFields, NodeEpoch, Outcome, Principal, RecordedCommand, RequestKey,
+    SignedCommand,
 };
 
 use crate::{
@@ -27,14 +27,15 @@ fn get_reply_key(probe_sequence: u64) -> RequestKey {
 /// Returns true only if another process of the member has signed a command during this call.
 pub(crate) async fn probe_active_node(context: &Context) -> Result<bool, MemberError> {
     let Context { client, member, .. } = context;
-    // The active node's commands in flight neither have this sequence nor leave the window.
-    let sequence = wait_for_identity(client).await?.next_sequence + SEQUENCE_WINDOW as u64 / 2;
+    // If the active node signs this sequence too, the command that loses gets another one.
+    let sequence = wait_for_identity(client).await?.next_sequence;
     let signer = Principal::Member(*member);
+    let payload = SignedCommand::encode_tagged_payload(&EMPTY_COMMAND, &CommandFields::default());
     let probe =
-        SignedCommand::sign(client.network_id(), signer, sequence, &EMPTY_COMMAND, client.key());
-    // A busy or restarted node may have passed that sequence meanwhile.
+        SignedCommand::sign_payload(client.network_id(), signer, sequence, payload, client.key());
+    // A busy or restarted node may have used that sequence meanwhile.
     if !matches!(client.submit_without_timeout(probe).await?, Outcome::Applied(_)) {
-        return Ok(wait_for_identity(client).await?.next_sequence > sequence + 1);
+        return Ok(wait_for_identity(client).await?.next_sequence > sequence);
     }
     let key = get_reply_key(sequence).key;
     for _ in 0..MAX_POLL_COUNT {

@@ -1,6 +1,6 @@
 //! The counters of one member node.
 
-use kairn_protocol::{TradeAck, TradeAcks};
+use kairn_protocol::TradeAck;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -45,15 +45,16 @@ impl Metrics {
         registry
     }
 
-    pub fn count_acks(&self, acks: &TradeAcks) {
-        let accepted_count = (acks.row_count as usize).saturating_sub(acks.exceptions.len());
-        self.accepted_trades.inc_by(accepted_count as u64);
-        for (_, ack) in &acks.exceptions {
-            match ack {
-                TradeAck::Duplicate(_) => self.duplicate_trades.inc(),
-                _ => self.rejected_trades.inc(),
-            };
-        }
+    pub fn count_acks(&self, acks: impl Iterator<Item = TradeAck>) {
+        let (mut accepted_count, mut duplicate_count, mut rejected_count) = (0, 0, 0);
+        acks.for_each(|ack| match ack {
+            TradeAck::Accepted(_) => accepted_count += 1,
+            TradeAck::Duplicate(_) => duplicate_count += 1,
+            TradeAck::Rejected(_) => rejected_count += 1,
+        });
+        self.accepted_trades.inc_by(accepted_count);
+        self.duplicate_trades.inc_by(duplicate_count);
+        self.rejected_trades.inc_by(rejected_count);
     }
 
     pub fn set_outbox_size(&self, queued_trade_count: usize, open_command_count: usize) {

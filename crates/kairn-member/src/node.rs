@@ -4,10 +4,11 @@ use std::{path::PathBuf, sync::Arc};
 
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
+use kairn_outbox::{NewRow, NewTrade, RequestOrder, RequestStart, Submission};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    BatchId, Command, Genesis, HistoryEpoch, MemberId, NetworkId, NodeEpoch, Principal, Receipt,
-    RequestKey, Rules, SecretKey,
+    BatchId, Command, Genesis, HistoryEpoch, Instruction, InstructionOutcome, MemberId, NetworkId,
+    NodeEpoch, Principal, Receipt, RequestKey, Rules, SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -17,24 +18,25 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Books, FundingPolicy, FundingRule, MemberError, NewTrade, Observer, OutboxStatus, Submission,
+    Books, FundingPolicy, FundingRule, InstructedTrade, MemberError, NodeHost, Observer,
+    OutboxStatus, TradeIntake,
     activation::{ActivationProblem, report_rules, wait_for_required_rules},
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
-        check_epoch, check_identity, monitor_continuity, retry_query, store_outbox_epoch,
-        wait_for_epochs, wait_for_identity,
+        check_epoch, check_identity, check_trade_stream, get_answered_sequences,
+        monitor_continuity, retry_query, store_outbox_epoch, wait_for_epochs, wait_for_identity,
     },
     disk::{Disk, ValueFile},
     event_consumer::consume_events,
-    funding::{EarlyStop, Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
+    funding::{Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
+    host::{OpenIntake, store_names, store_new_names},
     last_run::{check_last_run, end_run},
     legacy::{check_directory_age, release_matched_holds},
     liveness::answer_probes,
     metrics::Metrics,
-    outbox::{Outbox, RecoveredOutbox, Signer, handle_known_trades, send_commands},
+    outbox::{Outbox, compare_rows_with_books, send_commands},
     remote_checkpoint::restore_checkpoint,
-    request_order::{RequestOrder, RequestStart},
     role::{NodeRole, PromotionRequest, RoleManager},
 };
 
@@ -73,6 +75,8 @@ struct Node {
     /// See [`MemberNode::scan_books`].
     scan_lock: Arc<tokio::sync::Mutex<()>>,
     read_scan_lock: tokio::sync::Mutex<()>,
+    /// Present until the node has shut down, if it has a [`NodeHost`].
+    intake: Mutex<Option<OpenIntake>>,
     stop_request: CancellationToken,
     /// Set once all tasks have ended.
     failure: watch::Receiver<Option<MemberError>>,
@@ -102,55 +106,70 @@ impl MemberNode {
         connector: Arc<dyn Connector>,
         observer: Option<Arc<dyn Observer>>,
     ) -> Result<Self, MemberError> {
-        // No token is issued without the API.
-        let order = RequestOrder::new(0);
-        Self::start_in_process(
-            (config, options),
-            key,
-            environment,
-            connector,
-            observer,
-            (order, None, &ActivationProblem::default()),
-        )
-        .await
+        Self::start_in_process((config, options), key, environment, connector, observer, None).await
     }
 
-    /// Like [`Self::start_with_options`]. `order`, `early_stop` and `problem` belong to the API, and outlive the node,
-    /// which a key rotation replaces.
+    /// Like [`Self::start_with_options`]. A process with an API passes its `host`, whose intake can take trades before
+    /// this returns.
     pub async fn start_in_process(
         (config, options): (NodeConfig, NodeOptions),
         key: SecretKey,
         environment: Environment,
         connector: Arc<dyn Connector>,
         observer: Option<Arc<dyn Observer>>,
-        (order, early_stop, problem): (Arc<RequestOrder>, Option<&EarlyStop>, &ActivationProblem),
+        host: Option<&Arc<NodeHost>>,
     ) -> Result<Self, MemberError> {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
         let genesis = config.network.genesis.clone();
         disk.run(move |disk| check_directory_age(disk, &genesis)).await?;
         let client = Client::new(&config.network, key, environment, connector);
+        let stored_intake = match host {
+            Some(host) => {
+                let settings = (&*config.network.genesis.currency, options.is_standby);
+                host.open_stored_intake(&disk, &client, settings).await?
+            }
+            None => None,
+        };
         let mut identity = wait_for_identity(&client).await?;
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));
         };
         let network_id = client.network_id();
         disk.run(move |disk| claim_directory(disk, network_id, member)).await?;
-        if wait_for_required_rules(&client, &disk, (member, options.is_standby), problem).await? {
+        let own_problem = ActivationProblem::default();
+        let problem = host.map_or(&own_problem, |host| &host.activation_problem);
+        if wait_for_required_rules(&client, member, problem).await? {
             identity = wait_for_identity(&client).await?;
         }
         client.enable_gateways().await;
         client.open_submit_streams();
-        let recovered = disk.run(RecoveredOutbox::read).await?;
+        let epochs = wait_for_epochs(&client).await?;
+        let history_epoch = epochs[epochs.len() - 1].id;
+        // No token is issued without the API.
+        let order = host.map_or_else(|| RequestOrder::new(0), |host| host.order.clone());
+        let intake = match stored_intake {
+            // The stored names have the ids of an abandoned history, so no further row may use them.
+            Some((intake, stored_epoch)) if stored_epoch != history_epoch => {
+                let outbox = intake.outbox.clone();
+                drop(intake);
+                outbox.close().await.map(|()| None)?
+            }
+            stored_intake => stored_intake.map(|(intake, _)| intake),
+        };
+        let outbox = match &intake {
+            Some(intake) => intake.outbox.clone(),
+            None => Outbox::open(&disk, &client, member, order.clone()).await?,
+        };
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
         // The answers to the groups of an older outbox may be in the stream before the checkpoint.
         let mut checkpoint = checkpoint.filter(|checkpoint| {
-            checkpoint.extension.outbox_end_index <= recovered.get_end_index()
-                || !recovered.has_unanswered_trades()
+            checkpoint.extension.outbox_end_index <= outbox.opening_end_index
+                || outbox.read(|state| state.count_rows()) == 0
         });
         let has_had_node = NodeEpoch::from_sequence(identity.next_sequence) > NodeEpoch(0);
         // Stored certificates and trades must be compared with the whole stream.
-        let has_evidence = held.is_some() || recovered.get_end_index() > 0;
+        let has_evidence = held.is_some() || outbox.opening_end_index > 0;
         if checkpoint.is_none() && has_had_node && !has_evidence {
             checkpoint = restore_checkpoint(&disk, &client).await?;
             identity = wait_for_identity(&client).await?;
@@ -162,22 +181,13 @@ impl MemberNode {
             return Err(MemberError::ForeignDataDirectory);
         }
         let checkpoint_epoch = checkpoint.history_epoch();
-        let epochs = wait_for_epochs(&client).await?;
-        let history_epoch = epochs[epochs.len() - 1].id;
-        let has_unanswered_trades = recovered.has_unanswered_trades();
         let progress = Progress::new(&books, held, identity.log_index);
-        let signer = Signer { network_id, member, key: client.key().clone(), history_epoch };
-        let outbox = Outbox::new(
-            disk.clone(),
-            (signer, order.clone()),
-            recovered,
-            identity.next_sequence,
-            progress.settled_batch,
-        );
+        outbox.update(|state| state.skip_settled_batches(progress.settled_batch));
         let context = Arc::new(Context {
             member,
             client,
             disk,
+            role: outbox.role.clone(),
             outbox,
             order,
             observer,
@@ -188,32 +198,38 @@ impl MemberNode {
             identity: Mutex::new(identity),
             history_epoch,
             directory: Default::default(),
-            role: Default::default(),
             funding_changed: Notify::new(),
             funding_switch,
             back_office_lock: Arc::default(),
             late_command_count: Default::default(),
         });
-        check_identity(&identity, &progress, context.outbox.read(|it| it.applied_sequence()))?;
+        let [applied_sequence, trade_sequence] = get_answered_sequences(&context);
+        check_identity(&identity, &progress, applied_sequence)?;
+        check_trade_stream(&context.client, trade_sequence).await?;
         if let Some(epoch) = checkpoint_epoch {
             check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
         }
         check_last_run(&context).await?;
-        store_outbox_epoch(&context, &epochs, has_unanswered_trades).await?;
+        store_outbox_epoch(&context, &epochs).await?;
         let backfill = Backfill::load(&context).await?;
-        if early_stop.is_some() {
+        let mut tasks = JoinSet::new();
+        if host.is_some() {
             // The API needs the names to queue a trade during an outage.
             retry_query(|| context.directory.refresh(&context.client)).await?;
+            intake.iter().for_each(|intake| intake.replace_directory(context.directory.clone()));
+            tasks.spawn(store_new_names(context.clone(), store_names(&context).await?));
         }
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
-        let early_stop_keys = match early_stop {
-            Some(early_stop) => early_stop.transfer_stop(&context).await?,
+        let early_stop_keys = match host {
+            Some(host) => host.early_stop.transfer_stop(&context).await?,
             None => Vec::new(),
         };
+        let open_intake =
+            || Some(host?.open_intake(member, context.directory.clone(), context.outbox.clone()));
+        let intake = Mutex::new(intake.or_else(open_intake));
 
         let requires_own_record = config.funding.requires_own_record;
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
-        let mut tasks = JoinSet::new();
         tasks.spawn(send_commands(context.clone()));
         tasks.spawn(funder.run());
         let (promotions, promotion_receiver) = mpsc::channel(1);
@@ -233,6 +249,7 @@ impl MemberNode {
             read_scan_lock: Default::default(),
             requires_own_record,
             holds_conflicts: options.holds_conflicts,
+            intake,
             stop_request,
             failure,
             _supervisor,
@@ -251,45 +268,52 @@ impl MemberNode {
         &self.0.context
     }
 
-    /// Queues `trades` behind all earlier ones. It waits only while [`crate::MAX_QUEUED_TRADES`] are
-    /// queued.
+    pub fn get_intake(&self) -> TradeIntake {
+        let Context { member, directory, outbox, .. } = &*self.0.context;
+        TradeIntake { member: *member, directory: directory.get(), outbox: outbox.clone() }
+    }
+
+    /// Queues `trades` behind all earlier ones, under [`NodeOptions::holds_conflicts`]. It waits only while
+    /// [`crate::MAX_QUEUED_TRADES`] are queued.
     pub async fn submit_trades(&self, trades: Vec<NewTrade>) -> Result<Submission, MemberError> {
-        self.submit_trades_with_flag(&trades, None).await
+        let ignores_conflict = !self.0.holds_conflicts;
+        let rows = trades.into_iter().map(|trade| NewRow { ignores_conflict, ..trade.into() });
+        self.submit_rows(rows.collect()).await
     }
 
-    /// Like [`Self::submit_trades`]. `holds_conflicts` overrides [`NodeOptions::holds_conflicts`].
-    pub async fn submit_trades_with_flag(
-        &self,
-        trades: &[NewTrade],
-        holds_conflicts: Option<bool>,
-    ) -> Result<Submission, MemberError> {
-        self.submit_request(trades, holds_conflicts, self.0.context.order.start_request(None)).await
+    /// Like [`Self::submit_trades`], for rows with their own flags and optional terms.
+    pub async fn submit_rows(&self, rows: Vec<NewRow>) -> Result<Submission, MemberError> {
+        self.0.context.outbox.submit_rows(rows, self.0.context.order.start_request(None)).await
     }
 
-    pub async fn submit_request(
+    /// Holds, releases or cancels `trades`, and returns one outcome for each. A trade that the books lack is named by
+    /// its id, so the caller must know that it is not mistyped. With `key`, they are at most
+    /// [`crate::MAX_KEYED_INSTRUCTIONS`], and a repeat gets the first outcomes.
+    pub async fn instruct_trades(
         &self,
-        trades: &[NewTrade],
-        holds_conflicts: Option<bool>,
+        instruction: Instruction,
+        trades: &[InstructedTrade],
+        key: Option<RequestKey>,
         start: RequestStart,
-    ) -> Result<Submission, MemberError> {
-        let holds_conflicts = holds_conflicts.unwrap_or(self.0.holds_conflicts);
-        self.0.context.outbox.submit_trades(trades, holds_conflicts, start).await
+    ) -> Result<Vec<InstructionOutcome>, MemberError> {
+        self.0.context.instruct_trades(instruction, trades, key, start).await
     }
 
     /// Returns the time that this process's trade groups have spent in the outbox and in the network.
     pub fn get_hop_stats(&self) -> kairn_http::HopStats {
-        self.0.context.outbox.read(|state| state.hop_stats.clone())
+        self.0.context.outbox.hop_stats.lock().clone()
     }
 
     /// Returns how many trades have no answer, and why they wait.
     pub fn get_outbox_status(&self) -> OutboxStatus {
-        self.0.context.outbox.get_status(self.client())
+        self.0.context.outbox.get_status()
     }
 
     /// Returns the trades in the outbox that have no answer. On a node that is not active, they are those
     /// that the back office must submit to the active one.
     pub async fn list_queued_trades(&self) -> Result<Vec<NewTrade>, MemberError> {
-        Ok(self.0.context.outbox.iter_trades().map(|(trade, _)| trade).collect())
+        let rows = self.0.context.outbox.list_rows(usize::MAX, |_| true).await;
+        Ok(rows.into_iter().map(|row| row.trade).collect())
     }
 
     pub fn role(&self) -> NodeRole {
@@ -302,29 +326,17 @@ impl MemberNode {
     }
 
     /// Makes this node the active one, unless it is, and returns its epoch. No command of another node
-    /// can apply afterwards. It fails if a queued row could hold a trade that was released since.
+    /// can apply afterwards.
     pub async fn promote(&self) -> Result<NodeEpoch, MemberError> {
-        self.promote_with_flag(false).await
+        self.request_promotion(self.0.context.order.start_request(None)).await
     }
 
-    /// Like [`Self::promote`]. With `holds_released_trades`, such a row holds its trade.
-    pub async fn promote_with_flag(
-        &self,
-        holds_released_trades: bool,
-    ) -> Result<NodeEpoch, MemberError> {
-        let start = self.0.context.order.start_request(None);
-        self.request_promotion(start, holds_released_trades).await
-    }
-
-    pub async fn request_promotion(
-        &self,
-        start: RequestStart,
-        holds_released_trades: bool,
-    ) -> Result<NodeEpoch, MemberError> {
+    /// Like [`Self::promote`]. It fails if another node has been promoted since `start`.
+    pub async fn request_promotion(&self, start: RequestStart) -> Result<NodeEpoch, MemberError> {
         let (reply, receiver) = oneshot::channel();
         self.0
             .promotions
-            .send(PromotionRequest { start, holds_released_trades, reply })
+            .send(PromotionRequest { start, reply })
             .await
             .map_err(|_| MemberError::Stopped)?;
         let epoch = receiver.await.map_err(|_| MemberError::Stopped)??;
@@ -345,7 +357,8 @@ impl MemberNode {
         idempotency_key: Option<&str>,
     ) -> Result<Receipt, MemberError> {
         let key = idempotency_key.map(|key| RequestKey::new(key.as_bytes(), &command));
-        self.0.context.execute_back_office_command(command, key, None).await
+        let context = &self.0.context;
+        context.execute_back_office_command(command, key, context.order.start_request(None)).await
     }
 
     pub fn requires_own_record(&self) -> bool {
@@ -373,6 +386,7 @@ impl MemberNode {
         is_enabled: bool,
         start: Option<RequestStart>,
     ) -> Result<(), MemberError> {
+        let start = start.unwrap_or_else(|| self.0.context.order.start_request(None));
         tokio::select! {
             biased;
             result = self.0.context.funding_switch.set_enabled(&self.0.context, is_enabled, start) => result,
@@ -439,6 +453,7 @@ impl MemberNode {
     pub async fn shut_down(&self) {
         self.0.stop_request.cancel();
         self.wait_for_failure().await;
+        self.0.intake.lock().take();
         store_outbox(&self.0.context).await;
         self.0.context.disk.close().await;
     }
@@ -489,22 +504,19 @@ async fn send_policy_commands(
     genesis_rules: Rules,
     early_stop_keys: Vec<RequestKey>,
 ) -> Result<(), MemberError> {
-    let settings = async {
-        send_early_stops(&context, early_stop_keys).await?;
-        context.funding_switch.send_settings(&context).await
-    };
     // The caller of a promotion may stop waiting before its request has done this.
     let discarded_stops = async {
         context.wait_until_acting().await;
         invalidate_discarded_stops(&context).await
     };
     tokio::try_join!(
-        settings,
+        send_early_stops(&context, early_stop_keys),
+        context.funding_switch.send_stops(&context),
         discarded_stops,
         answer_probes(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),
-        handle_known_trades(&context)
+        compare_rows_with_books(&context)
     )
     .map(drop)
 }

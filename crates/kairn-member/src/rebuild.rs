@@ -12,6 +12,8 @@ use kairn_protocol::{
     BatchId, Certificate, Event, EventFrame, Genesis, LogIndex, ReplicaId, decode, decode_next,
 };
 
+use tokio::time::Instant;
+
 use crate::{
     Books, BooksError, MemberError,
     books::BooksUpdate,
@@ -93,7 +95,7 @@ impl<'a> Rebuilder<'a> {
             };
             books = advanced;
             // The outbox must not take the books for current until they are replaced.
-            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0, None));
+            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0, Instant::now()));
         }
         books.rewind();
         Ok((books.checkpoint().settled_digest == target.settled_digest).then_some(books))

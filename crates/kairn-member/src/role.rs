@@ -5,12 +5,16 @@
 
 use std::sync::Arc;
 
+use kairn_outbox::{OutboxState, RequestStart, Signer};
 use kairn_protocol::{
-    Command, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, Rejection,
-    SignedCommand,
+    Command, CommandFields, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal,
+    Rejection, SignedCommand,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::{
+    sync::{Notify, mpsc, oneshot, watch},
+    time::Instant,
+};
 
 use crate::{
     MemberError, Rollback,
@@ -19,9 +23,6 @@ use crate::{
     disk::{Disk, ValueFile},
     last_run::{begin_run, has_location_changed, has_run_ended},
     liveness::probe_active_node,
-    outbox::OutboxState,
-    released_conflicts::{apply_late_releases, check_inherited_rows},
-    request_order::RequestStart,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,8 +76,6 @@ impl SharedRole {
 
 pub struct PromotionRequest {
     pub start: RequestStart,
-    /// Whether the queued rows may hold trades that were released since.
-    pub holds_released_trades: bool,
     pub reply: oneshot::Sender<Result<NodeEpoch, MemberError>>,
 }
 
@@ -115,13 +114,10 @@ fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeVi
     }
 }
 
-/// Returns the role in which a node would start now, if no original of its directory runs.
-pub async fn find_start_role(
-    disk: &Arc<Disk>,
-    is_standby: bool,
-    view: &NodeView,
-) -> Result<NodeRole, MemberError> {
-    Ok(decide_start_role(disk.run(|disk| disk.read(&get_role_file())).await?, is_standby, view))
+/// Returns whether the directory's node starts as the active one, unless another has taken over.
+pub(crate) fn expects_active_role(disk: &Disk, is_standby: bool) -> Result<bool, MemberError> {
+    let stored = disk.read(&get_role_file())?;
+    Ok(matches!(stored, Some(StoredRole::Active { is_promoted, .. }) if is_promoted || !is_standby))
 }
 
 /// The only writer of [`SharedRole::state`].
@@ -170,7 +166,6 @@ impl RoleManager {
                 () = self.context.role.check_requested.notified() => None,
             };
             let result = self.update_role(promotion.as_ref()).await?;
-            self.context.outbox.update(|outbox| outbox.late_releases = None);
             if promotion.is_some() && result.is_ok() {
                 self.context.confirm_known_results();
             }
@@ -196,21 +191,16 @@ impl RoleManager {
                 self.deactivate(role, view.epoch).await?;
                 continue;
             }
-            if !is_active
-                && promotion.is_some_and(|it| !it.holds_released_trades && !it.reply.is_closed())
-                && let Err(error) = check_inherited_rows(&self.context).await
-            {
-                return Ok(Err(error));
-            }
-            let position = promotion
-                .filter(|it| !it.reply.is_closed())
-                .map(|it| self.context.order.get_token_position(&it.start, view.epoch));
-            let is_claim_due = match position {
-                // A new epoch makes the token of another node's delayed promotion stale.
-                _ if is_active => matches!(position, Some(Ok(Some(_)))),
-                // A delayed promotion must not undo that of another node.
-                Some(Err(error)) => return Ok(Err(error)),
-                Some(Ok(_)) => true,
+            let is_claim_due = match promotion.filter(|it| !it.reply.is_closed()) {
+                Some(PromotionRequest { start, .. }) => {
+                    match self.context.order.check_token_in_epoch(start, view.epoch) {
+                        // A new epoch makes the token of another node's delayed promotion stale.
+                        check if is_active => check.is_ok() && start.has_token(),
+                        // A delayed promotion must not undo that of another node.
+                        Err(error) => return Ok(Err(error.into())),
+                        Ok(()) => true,
+                    }
+                }
                 None => false,
             };
             if !is_claim_due || self.activate(view, !is_active).await? {
@@ -283,12 +273,11 @@ impl RoleManager {
         begin_run(&context, state.epoch).await?;
         state.claim_index = wait_for_identity(&context.client).await?.log_index;
         if was_active {
-            // The suspended commands are then signed again at once, and so keep their order.
+            // The stream then has shown which commands in flight have applied. The others are signed again.
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
-        apply_late_releases(&context, state.claim_index).await?;
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
-        context.order.record_epoch(state.epoch, is_renewal);
+        context.order.record_claim(state.epoch, is_renewal);
         self.publish_state(state);
         Ok(true)
     }
@@ -303,8 +292,14 @@ impl RoleManager {
         let claim =
             Command::ClaimEpoch { node, is_promoted, nonce: disk.environment.generate_u64() };
         let (signer, sequence) = (Principal::Member(*member), epoch.claim_sequence());
-        let claim =
-            SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
+        let payload = SignedCommand::encode_tagged_payload(&claim, &CommandFields::default());
+        let claim = SignedCommand::sign_payload(
+            client.network_id(),
+            signer,
+            sequence,
+            payload,
+            client.key(),
+        );
         match client.submit_without_timeout(claim).await? {
             Outcome::Rejected(Rejection::StaleEpoch { .. }) => Ok(false),
             Outcome::Rejected(rejection) => Err(rejection.into()),
@@ -315,7 +310,7 @@ impl RoleManager {
 
     async fn deactivate(&mut self, role: NodeRole, epoch: NodeEpoch) -> Result<(), MemberError> {
         let state = RoleState { role, epoch, claim_index: 0 };
-        self.context.order.record_epoch(epoch, false);
+        self.context.order.record_other_epoch(epoch);
         self.publish_state(state);
         if let Err(error @ MemberError::Superseded { .. }) = state.check_active() {
             tracing::error!(member = %self.context.member, "{error}");
@@ -326,13 +321,29 @@ impl RoleManager {
     }
 
     fn publish_state(&self, state: RoleState) {
-        // `change_role` fails the waiting requests, whose callers then read the role. The outbox's lock
+        let Context { client, member, history_epoch, .. } = &*self.context;
+        let (network_id, key, member, history_epoch) =
+            (client.network_id(), client.key().clone(), *member, *history_epoch);
+        // A deactivation fails the waiting requests, whose callers then read the role. The outbox's lock
         // keeps a task that sees the new role from reaching an outbox that lacks it.
         let previous = self.context.outbox.update(|outbox| {
             let previous = self.context.role.state.send_replace(state);
-            outbox.change_role(state);
+            if state.role == NodeRole::Active {
+                let signer = Signer { network_id, member, key, history_epoch };
+                outbox.activate(signer, state.epoch, state.claim_index, Instant::now());
+            } else {
+                outbox.deactivate(state.epoch, Instant::now());
+            }
             previous
         });
+        if let (Err(_), trade_count @ 1..) =
+            (state.check_active(), self.context.outbox.read(OutboxState::count_rows))
+        {
+            tracing::error!(
+                trade_count,
+                "this node will not send its queued trades: submit them to the active node"
+            );
+        }
         assert!(
             previous.epoch <= state.epoch,
             "the node epoch went from {previous:?} to {state:?}"

@@ -33,7 +33,8 @@ pub struct RowGroup {
     /// The number of groups just before this one in its stream whose results the node had not read
     /// when it signed this one. The ledger may forget the results of all earlier groups.
     pub unread_group_count: u32,
-    /// The version of the first [`Row::Terms`].
+    /// The version from which that of the first [`Row::Terms`] changes. A node sets it to the highest version
+    /// of its [`Row::Match`] rows, if it has any.
     pub first_version: RequestVersion,
     /// The prefix that all trade ids of the group share.
     pub id_prefix: Bytes,
@@ -81,11 +82,21 @@ impl RowGroup {
         unread_group_count: u32,
         rows: impl Iterator<Item = &'a Row<TradeId>> + Clone,
     ) -> Self {
+        Self::pack_from_version((trade_date, unread_group_count), None, rows)
+    }
+
+    /// Like [`Self::pack`], and sets [`Self::first_version`] if `first_version` is present.
+    pub fn pack_from_version<'a>(
+        (trade_date, unread_group_count): (TradeDate, u32),
+        first_version: Option<RequestVersion>,
+        rows: impl Iterator<Item = &'a Row<TradeId>> + Clone,
+    ) -> Self {
         let terms_rows = rows.clone().filter_map(|row| match row {
             Row::Terms(row) => Some(row),
             Row::Match { .. } => None,
         });
-        let first_version = terms_rows.clone().next().map(|row| row.version).unwrap_or_default();
+        let first_version =
+            first_version.or(terms_rows.clone().next().map(|row| row.version)).unwrap_or_default();
         let id_prefix = crate::trade::find_common_prefix(terms_rows.map(|row| row.id.as_bytes()));
         let mut bytes = Vec::with_capacity(rows.size_hint().0 * 32);
         let (mut last_version, mut last_number) = (first_version.0, 0);

@@ -20,7 +20,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use kairn_protocol::{Outcome, Refusal, SignedCommand, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{Outcome, SignedCommand, limits::MAX_COMMAND_BYTES};
 use parking_lot::Mutex;
 pub use pending::SubmitDelay;
 use pending::{OutgoingCommand, PendingCommands, Waiter};
@@ -120,24 +120,6 @@ impl SubmitterHandle {
     }
 
     pub fn submit_command(&self, command: SignedCommand, deadline: Option<Instant>) -> Submission {
-        self.queue_command(command, deadline, false)
-    }
-
-    pub fn defer_refused_groups(&self, duration: std::time::Duration) {
-        self.state.lock().pending.deferral_end = Some(Instant::now() + duration);
-    }
-
-    pub fn get_refusal(&self, sequence: u64) -> Option<Refusal> {
-        self.state.lock().pending.get_refusal(sequence)
-    }
-
-    /// See [`crate::Client::submit_in_order`] for `is_ordered`.
-    pub fn queue_command(
-        &self,
-        command: SignedCommand,
-        deadline: Option<Instant>,
-        is_ordered: bool,
-    ) -> Submission {
         let (sender, receiver) = oneshot::channel();
         let (waiter, length) = (Waiter { sender, deadline }, command.payload.len());
         if length > MAX_COMMAND_BYTES {
@@ -147,7 +129,7 @@ impl SubmitterHandle {
         } else {
             let mut state = self.state.lock();
             state.recent_bytes += length;
-            state.pending.insert_command(command, waiter, is_ordered);
+            state.pending.insert_command(command, waiter);
             state.wake_connections();
         }
         Submission(receiver)

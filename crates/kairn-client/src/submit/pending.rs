@@ -7,7 +7,10 @@ use std::{
 };
 
 use kairn_api::{CommandId, MAX_REQUEST_BYTES};
-use kairn_protocol::{NetworkId, Outcome, Refusal, SignedCommand, limits::SEQUENCE_WINDOW};
+use kairn_protocol::{
+    CommandStream, NetworkId, NodeEpoch, Outcome, Principal, Refusal, SignedCommand,
+    limits::SEQUENCE_WINDOW,
+};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{ClientError, ServerId};
@@ -69,7 +72,7 @@ enum State {
 struct PendingCommand {
     command: Arc<OutgoingCommand>,
     is_trade_group: bool,
-    /// Whether the command waits while an earlier one with this flag is refused.
+    /// Whether the command is in a member's ordered stream, and so waits while an earlier one of that is refused.
     is_ordered: bool,
     waiters: Vec<Waiter>,
     state: State,
@@ -87,6 +90,10 @@ impl PendingCommand {
     }
 }
 
+fn get_stream(sequence: u64) -> (NodeEpoch, CommandStream) {
+    (NodeEpoch::from_sequence(sequence), CommandStream::from_sequence(sequence))
+}
+
 #[derive(Default)]
 pub(super) struct PendingCommands {
     commands: BTreeMap<u64, PendingCommand>,
@@ -95,12 +102,10 @@ pub(super) struct PendingCommands {
     /// The standby and the sequence of a copy that its connection has not taken yet.
     queued_hedge: Option<(ServerId, u64)>,
     last_failure: Option<String>,
-    /// See [`crate::Client::defer_refused_groups`].
-    pub deferral_end: Option<Instant>,
 }
 
 impl PendingCommands {
-    pub fn insert_command(&mut self, signed: SignedCommand, waiter: Waiter, is_ordered: bool) {
+    pub fn insert_command(&mut self, signed: SignedCommand, waiter: Waiter) {
         let sequence = signed.sequence;
         match self.commands.get_mut(&sequence) {
             Some(pending) if pending.command.signed == signed => pending.waiters.push(waiter),
@@ -111,7 +116,7 @@ impl PendingCommands {
             None => {
                 let pending = PendingCommand {
                     is_trade_group: signed.is_trade_group(),
-                    is_ordered,
+                    is_ordered: signed.is_tagged() && matches!(signed.signer, Principal::Member(_)),
                     command: Arc::new(OutgoingCommand { signed, id: OnceLock::new() }),
                     waiters: vec![waiter],
                     state: State::Unsent,
@@ -176,16 +181,17 @@ impl PendingCommands {
 
     /// Returns the unsent commands within the sequence window, each with its server.
     fn iter_sendable(&self) -> impl Iterator<Item = (ServerId, &PendingCommand)> {
-        let lowest = self.commands.keys().next().copied().unwrap_or(0);
-        let window = self.commands.range(..=lowest.saturating_add(SEQUENCE_WINDOW as u64 - 1));
-        // Striped groups overtake each other anyway.
-        let (is_striping, mut is_blocked) = (self.routes.len() > 1, false);
-        let is_sendable = move |(_, it): &(&u64, &PendingCommand)| {
-            let is_waiting = it.is_ordered && is_blocked;
-            is_blocked |= it.is_ordered && it.refusal.is_some() && !is_striping;
+        // The stream of the previous command, its lowest sequence, and whether it has a refused command.
+        let mut current = None;
+        let is_sendable = move |(sequence, it): &(&u64, &PendingCommand)| {
+            let stream = it.is_ordered.then(|| get_stream(**sequence));
+            current.take_if(|(previous, _, _)| *previous != stream);
+            let (_, lowest, is_blocked) = current.get_or_insert((stream, **sequence, false));
+            let is_waiting = *is_blocked || **sequence - *lowest >= SEQUENCE_WINDOW as u64;
+            *is_blocked |= it.is_ordered && it.refusal.is_some();
             it.state == State::Unsent && !is_waiting
         };
-        window.filter(is_sendable).filter_map(|(sequence, it)| {
+        self.commands.iter().filter(is_sendable).filter_map(|(sequence, it)| {
             let is_striped =
                 it.is_trade_group && it.command.signed.payload.len() >= MIN_STRIPED_BYTES;
             let stripe = if is_striped { *sequence as usize } else { 0 };
@@ -255,15 +261,18 @@ impl PendingCommands {
     pub fn record_final_outcome(&mut self, sequence: u64, outcome: Outcome) {
         let Some(pending) = self.commands.remove(&sequence) else { return };
         self.last_failure = None;
-        if pending.is_ordered && pending.refusal.is_some() {
+        let later = self.commands.range_mut(sequence..);
+        let later = later
+            .take_while(|(key, _)| pending.is_ordered && get_stream(**key) == get_stream(sequence));
+        for (_, later) in later {
             // The cause has ended, so the commands behind it go together and without a back-off.
-            for later in
-                self.commands.range_mut(sequence..).map(|(_, it)| it).filter(|it| it.is_ordered)
+            let has_ended = |(refusal, _): &mut _| {
+                pending.refusal.is_some() || matches!(refusal, Refusal::OutOfOrder { .. })
+            };
+            if later.refusal.take_if(has_ended).is_some()
+                && matches!(later.state, State::Refused { .. })
             {
-                later.refusal = None;
-                if matches!(later.state, State::Refused { .. }) {
-                    later.state = State::Unsent;
-                }
+                later.state = State::Unsent;
             }
         }
         let outcomes = std::iter::repeat_n(outcome, pending.waiters.len());
@@ -277,10 +286,6 @@ impl PendingCommands {
         commands.flat_map(|it| it.waiters).for_each(|it| it.send_result(Err(error.clone())));
     }
 
-    pub fn get_refusal(&self, sequence: u64) -> Option<Refusal> {
-        Some(self.commands.get(&sequence)?.refusal?.0)
-    }
-
     pub fn get_delay(&self) -> Option<SubmitDelay> {
         let refusal = self.commands.values().find_map(|pending| pending.refusal);
         let refusal = refusal.map(|(refusal, _)| SubmitDelay::Refused(refusal));
@@ -291,9 +296,7 @@ impl PendingCommands {
     /// Returns a server whose reply is overdue.
     pub fn handle_tick(&mut self, now: Instant) -> Option<ServerId> {
         self.commands.retain(|&sequence, pending| {
-            let is_deferred = self.deferral_end > Some(now)
-                && matches!(pending.refusal, Some((Refusal::BatchFull | Refusal::PendingQuota, _)));
-            if matches!(pending.state, State::Refused { retry_time } if retry_time <= now && !is_deferred) {
+            if matches!(pending.state, State::Refused { retry_time } if retry_time <= now) {
                 pending.state = State::Unsent;
             }
             let is_expired = |waiter: &mut Waiter| {

@@ -9,7 +9,6 @@ use crate::{
     MemberError,
     books::{Checkpoint, DayOpening, StatementRecord},
     context::Context,
-    outbox::wait_for_expired_holds,
     remote_checkpoint::CheckpointUploader,
 };
 
@@ -89,12 +88,7 @@ impl ArchiveWriter {
             context.disk.run(move |disk| disk.write_batches(&days, &statements)).await?;
             backfill.note_stored(context, checkpoint.settled_batch).await;
             unsaved_bytes += batches.stream_bytes;
-            // Until the role has changed, the outbox cannot remove the trades that another node has
-            // submitted, and only the stream before this checkpoint shows which those are.
-            if let Some(overdue_bytes) = unsaved_bytes.checked_sub(checkpoint_bytes)
-                && !context.outbox.read(|it| it.is_role_outdated())
-                && wait_for_expired_holds(context, checkpoint.cursor, overdue_bytes).await
-            {
+            if unsaved_bytes >= checkpoint_bytes {
                 // A restart does not read the stream before the checkpoint, so the outbox must already
                 // know the outcome of every command recorded there.
                 checkpoint.extension.outbox_end_index = context.outbox.flush().await?;

@@ -1,6 +1,6 @@
 //! A funding stop that arrives while the node waits for the cluster.
 //!
-//! A local stop is a sequence, which the node does not know yet. So the request is kept here and in a
+//! A local stop has a version, whose epoch the node does not know yet. So the request is kept here and in a
 //! file, and becomes a local stop before the node can answer a call. The file may be an old copy, so each
 //! stop has an id, which the ledger records as a request key before any later setting. A node that is not
 //! active discards its stops, and has the ledger record their keys once it is active again.
@@ -8,18 +8,17 @@
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use kairn_platform::Environment;
-use kairn_protocol::{Command, Instruction, RequestKey};
+use kairn_protocol::{Command, RequestKey};
 use kairn_storage::{read_value, write_value};
 use tokio::sync::Mutex;
 
+use super::switch::{STOP_COMMAND, get_start_version};
 use crate::{
     MemberError,
     context::Context,
     continuity::retry_query,
     disk::{Disk, ValueFile},
 };
-
-const STOP_COMMAND: Command = Command::ReportFundingEnabled { is_enabled: false };
 
 /// It holds one stop id for each process that took a stop.
 fn get_early_stop_file() -> ValueFile {
@@ -96,7 +95,7 @@ impl EarlyStop {
         for stop_id in stop_ids.iter().filter(|_| role.check_active().is_ok()) {
             let key = create_stop_key(*stop_id, &STOP_COMMAND);
             if retry_query(|| context.client.get_request(key.key)).await?.is_none() {
-                context.funding_switch.add_local_stop(context).await?;
+                context.funding_switch.add_local_stop(context, get_start_version(context)).await?;
                 keys.push(key);
             }
         }
@@ -119,14 +118,16 @@ impl EarlyStop {
     }
 }
 
-/// Sends a stop with each of `keys`. The node must send no other funding setting until this returns.
+/// Sends a stop with each of `keys`, which every request to this node supersedes.
 pub async fn send_early_stops(context: &Context, keys: Vec<RequestKey>) -> Result<(), MemberError> {
     if keys.is_empty() {
         return Ok(());
     }
-    for key in keys {
-        context.send_policy_command(STOP_COMMAND, Some(key)).await?;
-    }
+    let version = get_start_version(context);
+    let stops = keys
+        .into_iter()
+        .map(|key| context.send_versioned_command(STOP_COMMAND, Some(key), version));
+    futures::future::try_join_all(stops).await?;
     // The ledger may lack the keys of a node that was superseded meanwhile.
     if context.role.check_active().is_err() {
         let stop_ids = context.disk.run(|disk| read_stop_ids(disk, &get_early_stop_file())).await?;
@@ -153,7 +154,7 @@ pub async fn invalidate_discarded_stops(context: &Context) -> Result<(), MemberE
     if stop_ids.is_empty() {
         return Ok(());
     }
-    let no_op = Command::Instruct { instruction: Instruction::Hold, trades: Vec::new() };
+    let no_op = Command::InstructTrades(Vec::new());
     for stop_id in stop_ids {
         // A rejection leaves the key recorded too.
         context.send_policy_command(no_op.clone(), Some(create_stop_key(stop_id, &no_op))).await?;

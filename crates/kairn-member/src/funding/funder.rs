@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, NodeEpoch};
+use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, NodeEpoch, RequestVersion};
 
 use super::{
     FundingDecision, FundingPolicy, FundingRule,
@@ -135,7 +135,7 @@ impl Funder {
         let (batch_id, call_digest) = (state.call.batch_id, state.call_digest);
         let _guard = self.context.funding_switch.answer_lock.lock().await;
         let epoch = self.context.role.get_state().epoch;
-        // Another node may have answered since `state` was read. The outbox checks for this one's answers.
+        // Another node may have answered since `state` was read.
         let calls = self.context.books.read().await.list_calls();
         let is_answered =
             calls.iter().any(|it| it.call.batch_id == batch_id && it.authorised_cash.is_some());
@@ -147,11 +147,11 @@ impl Funder {
         let switch_sequence = self.context.progress.borrow().switch_sequence;
         self.answers.insert(batch_id, Answer { call_digest, cash_cap, switch_sequence, epoch });
         let authorisation = BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
-        match self.context.send_policy_command(Command::AuthoriseBatch(authorisation), None).await {
-            // A manual authorisation may yet be rejected, which wakes this task.
-            Err(MemberError::RequestSuperseded) => drop(self.answers.remove(&batch_id)),
-            result => _ = self.context.metrics.authorised_batches.inc_by(result?.into()),
-        }
+        // With the lowest version, it replaces no manual authorisation.
+        let command = Command::AuthoriseBatch(authorisation);
+        let has_applied =
+            self.context.send_versioned_command(command, None, RequestVersion(0)).await?;
+        self.context.metrics.authorised_batches.inc_by(has_applied.into());
         Ok(())
     }
 }

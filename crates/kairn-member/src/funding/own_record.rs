@@ -7,7 +7,7 @@ use kairn_protocol::{
     limits::MAX_COMMAND_ITEMS,
 };
 
-use crate::{BookedTrade, Books, MemberError, NewTrade, context::Context};
+use crate::{BookedTrade, Books, MemberError, NewRow, NewTrade, context::Context};
 
 /// Changes each trusted agreement to a matched one with the same limit.
 pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberError> {
@@ -68,13 +68,13 @@ pub(super) async fn repeat_own_records(
     // A repeat would share the answer of a first copy that the outbox has not completed yet.
     context.wait_for_progress(|progress| trades.is_empty() || progress.cursor >= cursor).await;
     let new_trades = trades.iter().filter(|trade| !resubmitted.contains(&trade.number));
-    let to_record =
-        |&BookedTrade { trade_date, trade_id, terms, .. }| NewTrade { trade_date, trade_id, terms };
+    let to_record = |&BookedTrade { trade_date, trade_id, terms, .. }| NewRow {
+        ignores_conflict: true,
+        ..NewTrade { trade_date, trade_id, terms }.into()
+    };
     // It fails only if the node is no longer active.
-    let submission = context.outbox.push_trades(
-        &Vec::from_iter(new_trades.map(to_record)),
-        false,
-        context.order.start_request(None),
-    );
+    let submission = context
+        .outbox
+        .push_rows(new_trades.map(to_record).collect(), context.order.start_request(None));
     Ok(trades.iter().filter(|_| submission.is_ok()).map(|trade| trade.number).collect())
 }

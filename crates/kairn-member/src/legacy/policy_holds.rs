@@ -3,8 +3,10 @@
 //! The ledger keeps one hold per party. The policy marked its holds in the signed payload, and the books
 //! derive from that which trades the back office does not hold too.
 
-use futures::{StreamExt, TryStreamExt};
-use kairn_protocol::{Command, LogIndex, Outcome, TradeNumber};
+use kairn_protocol::{
+    Command, LogIndex, Outcome, TradeInstruction, TradeNumber, TradeReference,
+    limits::MAX_COMMAND_ITEMS,
+};
 
 use crate::{
     Books, MemberError,
@@ -12,8 +14,6 @@ use crate::{
     confirmed_commands::read_confirmed_commands,
     context::{Context, Progress},
 };
-
-const CONCURRENT_COMMANDS: usize = 64;
 
 /// Releases each hold of the policy once the trade has an own record, or the ledger awaits one.
 pub async fn release_matched_holds(context: &Context) -> Result<(), MemberError> {
@@ -32,10 +32,16 @@ pub async fn release_matched_holds(context: &Context) -> Result<(), MemberError>
         let mut trades = context.read_books(Books::list_releasable).await;
         confirmed.read_stream(context).await?;
         trades.retain(|trade| !confirmed.trades.contains(trade));
-        let releases = futures::stream::iter(trades).map(|trade| {
-            context.send_policy_command(Command::Release { trade }, Some(POLICY_HOLD_KEY))
-        });
-        releases.buffered(CONCURRENT_COMMANDS).try_collect::<Vec<_>>().await?;
+        let release = TradeInstruction::Release { accepted_terms: None };
+        for trades in trades.chunks(MAX_COMMAND_ITEMS) {
+            let items = trades.iter().map(|trade| (TradeReference::Number(*trade), release));
+            context
+                .send_policy_command(
+                    Command::InstructTrades(items.collect()),
+                    Some(POLICY_HOLD_KEY),
+                )
+                .await?;
+        }
     }
 }
 
@@ -59,6 +65,13 @@ impl BackOfficeHolds {
                 Ok((_, Some(POLICY_HOLD_KEY))) => {}
                 Ok((Command::Hold { trade }, _)) => _ = self.trades.insert(trade),
                 Ok((Command::Release { trade }, _)) => _ = self.trades.remove(&trade),
+                Ok((Command::InstructTrades(items), _)) => {
+                    for item in items {
+                        if let (TradeReference::Number(trade), TradeInstruction::Hold) = item {
+                            self.trades.insert(trade);
+                        }
+                    }
+                }
                 _ => {}
             }
         }

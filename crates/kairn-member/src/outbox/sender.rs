@@ -8,27 +8,30 @@ use futures::{
     stream::FuturesUnordered,
 };
 use kairn_client::ClientError;
-use kairn_protocol::{Command, NodeEpoch, Outcome, Receipt, Refusal, Rejection, SignedCommand};
-use tokio::time::{sleep, sleep_until};
+use kairn_http::Hop;
+use kairn_outbox::{Answers, Effect};
+use kairn_protocol::{Command, Outcome, SignedCommand};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{
-    Outbox, OutboxState,
-    command::{Effect, OpenCommand, Route},
-};
-use crate::{MemberError, context::Context, continuity::wait_for_identity};
+use super::Outbox;
+use crate::{MemberError, context::Context};
 
-const REFUSAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause before a command whose epoch or key the ledger does not accept is sent again. By then the node has
+/// usually changed its role, or stopped.
+const RESEND_DELAY: Duration = Duration::from_millis(500);
 
 /// Stops the outbox when its task ends or is aborted.
 struct StopGuard(Arc<Outbox>);
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
-        self.0.update(OutboxState::stop);
+        self.0.stop();
     }
 }
 
-pub fn send_commands(context: Arc<Context>) -> impl Future<Output = Result<(), MemberError>> {
+pub(crate) fn send_commands(
+    context: Arc<Context>,
+) -> impl Future<Output = Result<(), MemberError>> {
     let guard = StopGuard(context.outbox.clone());
     async move {
         let StopGuard(outbox) = &guard;
@@ -37,97 +40,83 @@ pub fn send_commands(context: Arc<Context>) -> impl Future<Output = Result<(), M
             let (effects, deadline) = outbox.take_effects(&context.metrics);
             for effect in effects {
                 match effect {
-                    Effect::Send(command, route) => {
+                    Effect::Send { command, queue_time } => {
+                        if let Some(duration) = queue_time {
+                            outbox.hop_stats.lock().record_message(Hop::MemberQueue, duration, 1);
+                        }
                         let sequence = command.sequence;
-                        let submission = match is_funding_answer(&command) {
-                            true => context.client.submit_urgent_command(command).left_future(),
-                            false if command.is_trade_group() && route == Route::Main => {
-                                context.client.submit_in_order(command).right_future()
-                            }
-                            false => context.client.submit_without_timeout(command).right_future(),
-                        };
+                        // The client gets the commands in the order of their sequences.
+                        let submission = submit_command(&context, command.clone());
                         let (attempt, handle) =
-                            abortable(run_attempt(&context, (sequence, route), submission));
+                            abortable(run_attempt(&context, command, submission));
                         attempts.push(attempt);
                         abort_handles.insert(sequence, handle);
                     }
                     Effect::Cancel(sequence) => {
                         abort_handles.remove(&sequence).inspect(|handle| handle.abort());
                     }
-                    Effect::Complete(open, result) => report_result(&context, *open, result),
+                    Effect::Answer(answers) => report_answers(&context, answers),
+                    Effect::CheckExpiredRows => outbox.rows_expired.notify_one(),
                 }
             }
             tokio::select! {
                 biased;
-                Some(result) = attempts.next() => result.unwrap_or(Ok(()))?,
-                () = outbox.wait_for_work() => {}
-                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {}
+                Some(result) = attempts.next() => if let Ok(sequence) = result {
+                    abort_handles.remove(&sequence?);
+                },
+                () = outbox.work_available.notified() => {}
+                Some(()) = OptionFuture::from(deadline.map(wait_until_due)) => {}
             }
         }
     }
 }
 
-fn is_funding_answer(command: &SignedCommand) -> bool {
-    !command.is_trade_group() && matches!(command.decode_command(), Ok(Command::AuthoriseBatch(_)))
-}
-
-async fn wait_for_refusal(context: &Context, sequence: u64, route: Route) {
-    loop {
-        sleep(REFUSAL_POLL_INTERVAL).await;
-        match context.client.get_refusal(sequence) {
-            Some(Refusal::PendingQuota) => return,
-            Some(Refusal::BatchFull) if route != Route::Main => return,
-            _ => {}
-        }
+/// The runtime's timer would round a time that has passed up to its next millisecond.
+async fn wait_until_due(deadline: Instant) {
+    if deadline <= Instant::now() {
+        tokio::task::yield_now().await
+    } else {
+        sleep_until(deadline).await
     }
 }
 
+fn submit_command(
+    context: &Context,
+    command: SignedCommand,
+) -> impl Future<Output = Result<Outcome, ClientError>> + use<> {
+    if !command.is_trade_group()
+        && matches!(command.decode_command(), Ok(Command::AuthoriseBatch(_)))
+    {
+        context.client.submit_urgent_command(command).left_future()
+    } else {
+        context.client.submit_without_timeout(command).right_future()
+    }
+}
+
+/// Returns the command's sequence once the outbox has its outcome.
 async fn run_attempt(
     context: &Context,
-    (sequence, route): (u64, Route),
+    command: SignedCommand,
     submission: impl Future<Output = Result<Outcome, ClientError>>,
-) -> Result<(), MemberError> {
-    let mut submission = std::pin::pin!(submission);
-    let outcome = tokio::select! {
-        biased;
-        outcome = &mut submission => outcome,
-        () = wait_for_refusal(context, sequence, route) => {
-            context.outbox.update(|state| state.handle_refusal(sequence));
-            submission.await
-        }
-    };
-    match outcome? {
-        Outcome::Rejected(rejection) if !rejection.is_recorded() => {
-            let identity = wait_for_identity(&context.client).await?;
-            if NodeEpoch::from_sequence(identity.next_sequence) != context.role.get_state().epoch {
-                context.role.check_requested.notify_one();
-            }
-            context.outbox.update(|state| state.handle_invalid_sequence(sequence, &identity));
-        }
-        outcome => context.outbox.update(|state| state.complete_command(sequence, &outcome, false)),
+) -> Result<u64, MemberError> {
+    let (sequence, mut outcome) = (command.sequence, submission.await?);
+    while !context.outbox.update(|state| state.handle_outcome(sequence, outcome, Instant::now())) {
+        context.role.check_requested.notify_one();
+        sleep(RESEND_DELAY).await;
+        outcome = submit_command(context, command.clone()).await?;
     }
-    Ok(())
+    Ok(sequence)
 }
 
-fn report_result(context: &Context, open: OpenCommand, result: Result<Receipt, Rejection>) {
-    if let Ok(Receipt::Trades(acks)) = &result {
-        context.metrics.count_acks(acks);
-        if let Some(observer) = &context.observer
-            && let Some(group) = open.decode_group()
-        {
-            observer.on_trades_acknowledged(&group, acks);
+fn report_answers(context: &Context, answers: Answers) {
+    if let Some(duration) = answers.round_trip {
+        context.outbox.hop_stats.lock().record_message(Hop::MemberRoundTrip, duration, 1);
+    }
+    context.metrics.count_acks(answers.rows.iter().map(|(_, ack)| *ack));
+    if let Some(observer) = &context.observer {
+        for (trade, ack) in &answers.rows {
+            observer.on_trade_answered(trade.trade_date, &trade.trade_id, *ack);
         }
     }
-    if result.is_err() && open.get_manual_batch().is_some() {
-        // The automatic answer may have waited for this outcome.
-        context.funding_changed.notify_one();
-    }
-    for (waiter, ack) in open.waiters {
-        if let Some(result) = ack.map(Ok).or(result.as_ref().err().map(Err)) {
-            waiter.report_result(result);
-        }
-    }
-    for reply in open.replies {
-        drop(reply.send(result.clone().map_err(MemberError::from)));
-    }
+    answers.notify_waiters();
 }

@@ -1,0 +1,139 @@
+//! Holds, releases and cancels trades, whether the network has accepted them or not.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kairn_client::ClientError;
+use kairn_outbox::RequestStart;
+use kairn_protocol::{
+    Command, Instruction, InstructionOutcome, Receipt, RequestKey, RequestVersion, TradeDate,
+    TradeId, TradeInstruction, TradeReference,
+};
+
+use crate::{Books, MemberError, context::Context};
+
+/// This many of the longest items fit one command.
+pub const MAX_KEYED_INSTRUCTIONS: usize = 4096;
+/// Few, because an authorisation has to wait for them.
+const MAX_COMMANDS_IN_FLIGHT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct InstructedTrade {
+    pub trade_date: TradeDate,
+    pub trade_id: TradeId,
+}
+
+/// `None` is a cancellation that a later request has superseded.
+type Item = Option<(TradeReference, TradeInstruction)>;
+
+/// A number also finds a trade whose date has left the retention window.
+fn create_item(
+    books: &Books,
+    InstructedTrade { trade_date, trade_id }: InstructedTrade,
+    (instruction, version): (Instruction, RequestVersion),
+) -> Item {
+    let pending = books.find_pending_by_key(trade_date, trade_id.compute_key());
+    let number = pending.map(|pending| pending.trade.number);
+    let instruction = match instruction {
+        Instruction::Hold => TradeInstruction::Hold,
+        Instruction::Release => TradeInstruction::Release {
+            accepted_terms: number.and_then(|number| books.compute_terms_digest(number)),
+        },
+        Instruction::Cancel
+            if number.and_then(|it| books.get_submission_version(it)) > Some(version) =>
+        {
+            return None;
+        }
+        Instruction::Cancel => TradeInstruction::Cancel,
+    };
+    Some((
+        number.map_or(TradeReference::Id(trade_date, trade_id), TradeReference::Number),
+        instruction,
+    ))
+}
+
+impl Context {
+    /// Returns one outcome for each of `trades`. With `key`, they are at most [`MAX_KEYED_INSTRUCTIONS`].
+    pub(crate) async fn instruct_trades(
+        &self,
+        instruction: Instruction,
+        trades: &[InstructedTrade],
+        key: Option<RequestKey>,
+        start: RequestStart,
+    ) -> Result<Vec<InstructionOutcome>, MemberError> {
+        assert!(key.is_none() || trades.len() <= MAX_KEYED_INSTRUCTIONS, "a key names one command");
+        self.role.check_active()?;
+        if instruction == Instruction::Release {
+            self.order
+                .record_releases(&start, trades.iter().map(|it| (it.trade_date, it.trade_id)))?;
+        }
+        let commands = (trades.chunks(MAX_KEYED_INSTRUCTIONS))
+            .map(|trades| self.send_instructions(instruction, trades, key, start));
+        stream::iter(Vec::from_iter(commands)).buffered(MAX_COMMANDS_IN_FLIGHT).try_concat().await
+    }
+
+    async fn send_instructions(
+        &self,
+        instruction: Instruction,
+        trades: &[InstructedTrade],
+        key: Option<RequestKey>,
+        start: RequestStart,
+    ) -> Result<Vec<InstructionOutcome>, MemberError> {
+        let items = self.create_items(instruction, trades, start).await?;
+        let command = Command::InstructTrades(items.iter().flatten().copied().collect());
+        let receipt = match key {
+            _ if items.iter().any(Option::is_some) => {
+                self.execute_back_office_command(command, key, start).await?
+            }
+            None => Receipt::InstructionOutcomes(Vec::new()),
+            // An earlier attempt may have applied since the caller looked for its result.
+            Some(key) => self.find_result(key).await?.ok_or(MemberError::RequestSuperseded)?,
+        };
+        let Receipt::InstructionOutcomes(outcomes) = receipt else {
+            return Err(
+                ClientError::InvalidResponse(format!("instructions got {receipt:?}")).into()
+            );
+        };
+        if outcomes.len() == items.len() {
+            return Ok(outcomes);
+        }
+        let mut outcomes = outcomes.into_iter();
+        let outcomes = items.iter().map(|item| item.and_then(|_| outcomes.next()));
+        Ok(outcomes.map(|outcome| outcome.unwrap_or(InstructionOutcome::Superseded)).collect())
+    }
+
+    /// The ledger keeps no version of a cancellation, which must not apply to a trade that the back office has
+    /// submitted or released since.
+    async fn create_items(
+        &self,
+        instruction: Instruction,
+        trades: &[InstructedTrade],
+        start: RequestStart,
+    ) -> Result<Vec<Item>, MemberError> {
+        let (version, mut selected) =
+            (self.order.get_version(&start)?, Vec::from_iter(trades.iter().copied().map(Some)));
+        if instruction == Instruction::Cancel && self.order.has_later_submission(&start)? {
+            // In this order, a row that is accepted meanwhile is in the outbox or in the books.
+            for trade in &mut selected {
+                trade.take_if(|trade| {
+                    let variants =
+                        self.outbox.read(|it| it.list_variants(trade.trade_id.compute_key()));
+                    variants.iter().any(|it| it.0 == trade.trade_date && it.1 > version)
+                });
+            }
+            self.wait_for_log_end().await?;
+        }
+        let create_items = move |books: &Books| {
+            Vec::from_iter(
+                selected.into_iter().map(|it| create_item(books, it?, (instruction, version))),
+            )
+        };
+        let mut items = self.read_books(create_items).await;
+        for (item, trade) in
+            items.iter_mut().zip(trades).filter(|_| instruction == Instruction::Cancel)
+        {
+            if self.order.has_later_release(&start, (trade.trade_date, trade.trade_id))? {
+                *item = None;
+            }
+        }
+        Ok(items)
+    }
+}

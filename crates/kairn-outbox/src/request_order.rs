@@ -1,0 +1,322 @@
+//! Gives each request of the back office its [`RequestVersion`], by when it began.
+//!
+//! A request can be delayed in transit, so its client first gets an [`OrderToken`]. The ledger keeps the
+//! setting with the highest version. The tables here cover only what it does not order: a submission against the
+//! rejection of its id, and a cancellation against a release.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use kairn_protocol::{MemberId, NodeEpoch, RequestVersion, TradeDate, TradeId, TradeKey};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::{error::OutboxError, row::IdHash};
+
+/// An [`IdTable`] above this size evicts its older half. The other half must hold the largest request.
+const MAX_RECORDED_IDS: usize = 1 << 22;
+
+/// A value of a counter that only increases while the process runs.
+type Position = u64;
+
+/// A [`Position`] as a client holds it. A restart or a takeover loses the tables that it is compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderToken {
+    process_id: u64,
+    epoch: NodeEpoch,
+    position: Position,
+    /// Whether the process had claimed `epoch`, so that other processes can derive the version.
+    is_own_epoch: bool,
+}
+
+impl fmt::Display for OrderToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { process_id, epoch, position, is_own_epoch } = self;
+        write!(formatter, "{process_id}-{epoch}-{position}-{}", u8::from(*is_own_epoch))
+    }
+}
+
+impl OrderToken {
+    fn parse_text(text: &str) -> Option<Self> {
+        let mut fields = text.splitn(4, '-');
+        Some(Self {
+            process_id: fields.next()?.parse().ok()?,
+            epoch: NodeEpoch(fields.next()?.parse().ok()?),
+            position: fields.next()?.parse().ok()?,
+            is_own_epoch: fields.next()? == "1",
+        })
+    }
+}
+
+/// When a request began.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestStart {
+    /// The position at which the node received the request.
+    arrival: Position,
+    /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
+    token: Option<Option<OrderToken>>,
+    /// The token of the first attempt, from any process, if this one repeats a submission with a new one.
+    first_token: Option<OrderToken>,
+}
+
+impl RequestStart {
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
+    }
+}
+
+/// What a request replaces as a whole, although the ledger keeps no version of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    /// All trades with a member. A delayed request would select those that have arrived since.
+    Selection {
+        counterparty: MemberId,
+        is_cancellation: bool,
+    },
+    KeyRotation,
+    FundingSwitch,
+}
+
+/// The node epochs in which the tokens of this process are valid, because no other node has claimed one since.
+#[derive(Default)]
+struct Epochs {
+    current: NodeEpoch,
+    first_valid_position: Position,
+    /// The epochs that this process has claimed in a row, up to `current`, each with its first position.
+    claimed: Vec<(Position, NodeEpoch)>,
+}
+
+/// The latest position for each date and id.
+#[derive(Default)]
+struct IdTable {
+    positions: FxHashMap<u64, Position>,
+    highest_position: Position,
+    /// The highest evicted position.
+    floor: Position,
+}
+
+impl IdTable {
+    fn record_ids(&mut self, ids: impl IntoIterator<Item = u64>, position: Position) {
+        for id in ids {
+            let latest = self.positions.entry(id).or_default();
+            *latest = position.max(*latest);
+            self.highest_position = position.max(self.highest_position);
+        }
+        if self.positions.len() > MAX_RECORDED_IDS {
+            let mut positions = Vec::from_iter(self.positions.values().copied());
+            let median = *positions.select_nth_unstable(self.positions.len() / 2).1;
+            self.positions.retain(|_, position| *position > median);
+            self.floor = self.floor.max(median);
+        }
+    }
+
+    /// Returns whether any of `ids` was recorded after `position`. It fails if such a record may be evicted.
+    fn has_later_id(
+        &self,
+        ids: impl IntoIterator<Item = u64>,
+        position: Position,
+    ) -> Result<bool, OutboxError> {
+        if position < self.floor {
+            return Err(OutboxError::StaleOrderToken);
+        }
+        Ok(self.highest_position > position
+            && ids.into_iter().any(|id| self.positions.get(&id) > Some(&position)))
+    }
+}
+
+fn hash_id((trade_date, trade_id): (TradeDate, TradeId)) -> u64 {
+    IdHash::from_id(&trade_id).add_date(trade_date)
+}
+
+/// One for each process. It outlives the node, which a key rotation replaces.
+#[derive(Default)]
+pub struct RequestOrder {
+    process_id: u64,
+    last_position: AtomicU64,
+    /// When the latest submission began.
+    submission_position: AtomicU64,
+    /// `None` until the node has a role.
+    epochs: Mutex<Option<Epochs>>,
+    topics: Mutex<FxHashMap<Topic, Position>>,
+    /// When each id was last rejected. A submission from before then must not add its trade.
+    rejections: Mutex<IdTable>,
+    /// When the last release of each id began. A cancellation from before then must not apply.
+    releases: Mutex<IdTable>,
+}
+
+impl RequestOrder {
+    /// `process_id` must be random.
+    pub fn new(process_id: u64) -> Arc<Self> {
+        Arc::new(Self { process_id, ..Self::default() })
+    }
+
+    fn take_position(&self) -> Position {
+        self.last_position.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub(crate) fn skip_positions(&self, position: Position) {
+        self.last_position.fetch_max(position, Ordering::Relaxed);
+    }
+
+    /// `epoch` is the member's active one as far as the caller knows, or 0 before the node has a role.
+    pub fn issue_token(&self, epoch: NodeEpoch) -> OrderToken {
+        let epochs = self.epochs.lock();
+        let own_epoch = epochs.as_ref().and_then(|it| Some(it.claimed.last()?.1));
+        let (process_id, position) = (self.process_id, self.take_position());
+        OrderToken { process_id, epoch, position, is_own_epoch: own_epoch == Some(epoch) }
+    }
+
+    /// `token` is the text that the request carries.
+    pub fn start_request(&self, token: Option<&str>) -> RequestStart {
+        let arrival = self.take_position();
+        let is_issued = |it: &OrderToken| it.process_id == self.process_id && it.position < arrival;
+        let token = token.map(|text| OrderToken::parse_text(text).filter(is_issued));
+        RequestStart { arrival, token, first_token: None }
+    }
+
+    /// Marks `start` as a repeat of the submission that had `first_token`, whose version its rows then get.
+    pub fn set_first_token(&self, start: &mut RequestStart, first_token: &str) {
+        start.first_token = OrderToken::parse_text(first_token);
+    }
+
+    /// Takes an epoch that this process has claimed. `is_renewal` says that no other node was active just before.
+    pub fn record_claim(&self, epoch: NodeEpoch, is_renewal: bool) {
+        let mut epochs = self.epochs.lock();
+        let position = self.take_position();
+        let kept = match epochs.take() {
+            None if is_renewal => Some(Epochs::default()),
+            previous => previous.filter(|it| is_renewal && it.current.next() == epoch),
+        };
+        let new = Epochs { first_valid_position: position, ..Epochs::default() };
+        let epochs = epochs.insert(Epochs { current: epoch, ..kept.unwrap_or(new) });
+        epochs.claimed.push((position, epoch));
+    }
+
+    /// Takes the epoch of another process, while this one is not active.
+    pub fn record_other_epoch(&self, epoch: NodeEpoch) {
+        let mut epochs = self.epochs.lock();
+        if epochs.as_ref().is_none_or(|it| it.current != epoch) {
+            let first_valid_position = self.take_position();
+            *epochs = Some(Epochs { current: epoch, first_valid_position, claimed: Vec::new() });
+        }
+    }
+
+    /// Fails if another node may have been active between the token of `start` and `epoch`.
+    pub fn check_token_in_epoch(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+    ) -> Result<(), OutboxError> {
+        let is_valid = |token: OrderToken| {
+            let is_covered =
+                |it: &Epochs| it.current == epoch && token.position >= it.first_valid_position;
+            token.epoch == epoch || self.epochs.lock().as_ref().is_some_and(is_covered)
+        };
+        match start.token {
+            Some(token) if !token.is_some_and(is_valid) => Err(OutboxError::StaleOrderToken),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if `start` has a token from before a restart or a takeover.
+    pub fn check_token(&self, start: &RequestStart) -> Result<(), OutboxError> {
+        let epoch = self.epochs.lock().as_ref().map_or(NodeEpoch(0), |it| it.current);
+        self.check_token_in_epoch(start, epoch)
+    }
+
+    fn get_position(&self, start: &RequestStart) -> Result<Position, OutboxError> {
+        self.check_token(start)?;
+        Ok(start.token.flatten().map_or(start.arrival, |token| token.position))
+    }
+
+    /// Returns the version of the request. It is 0 until the process has claimed an epoch.
+    pub fn get_version(&self, start: &RequestStart) -> Result<RequestVersion, OutboxError> {
+        let position = self.get_position(start)?;
+        let epochs = self.epochs.lock();
+        let claimed = epochs.as_ref().map_or(&[][..], |it| &it.claimed);
+        let span = claimed.iter().rfind(|(first, _)| *first <= position).or(claimed.first());
+        let version = span.map_or(RequestVersion(0), |it| RequestVersion::new(it.1, position));
+        let first_token = start.first_token.filter(|it| it.is_own_epoch);
+        let first_version = first_token.map(|it| RequestVersion::new(it.epoch, it.position));
+        Ok(first_version
+            .filter(|it| it.epoch() > NodeEpoch(0))
+            .map_or(version, |it| it.min(version)))
+    }
+
+    /// Fails if a later request had `topic`. A key rotation also supersedes each one that has begun by now.
+    pub fn record_request(&self, topic: Topic, start: &RequestStart) -> Result<(), OutboxError> {
+        let (position, mut topics) = (self.get_position(start)?, self.topics.lock());
+        let latest = topics.entry(topic).or_default();
+        if position < *latest {
+            return Err(OutboxError::RequestSuperseded);
+        }
+        *latest = if topic == Topic::KeyRotation { self.take_position() } else { position };
+        Ok(())
+    }
+
+    /// Makes every token so far stale for a submission with one of `ids`.
+    pub fn record_rejections(&self, ids: impl IntoIterator<Item = (TradeDate, TradeId)>) {
+        self.record_rejected_hashes(ids.into_iter().map(hash_id));
+    }
+
+    /// `ids` are results of [`IdHash::add_date`].
+    pub(crate) fn record_rejected_hashes(&self, ids: impl IntoIterator<Item = u64>) {
+        self.rejections.lock().record_ids(ids, self.take_position());
+    }
+
+    /// Returns whether a row with this date and key has been rejected or withdrawn since `start`.
+    pub fn has_later_rejection(
+        &self,
+        start: &RequestStart,
+        trade_date: TradeDate,
+        key: TradeKey,
+    ) -> Result<bool, OutboxError> {
+        let (id, position) =
+            (IdHash::from_key(key).add_date(trade_date), self.get_position(start)?);
+        self.rejections.lock().has_later_id([id], position)
+    }
+
+    /// Fails if one of `ids` has been rejected since the token of `start`.
+    pub(crate) fn check_submission(
+        &self,
+        start: &RequestStart,
+        ids: impl IntoIterator<Item = u64>,
+    ) -> Result<(), OutboxError> {
+        let position = self.get_position(start)?;
+        self.submission_position.fetch_max(position, Ordering::Relaxed);
+        match start.has_token() && self.rejections.lock().has_later_id(ids, position)? {
+            true => Err(OutboxError::StaleOrderToken),
+            false => Ok(()),
+        }
+    }
+
+    pub fn has_later_submission(&self, start: &RequestStart) -> Result<bool, OutboxError> {
+        Ok(self.submission_position.load(Ordering::Relaxed) > self.get_position(start)?)
+    }
+
+    /// Call it before the release of `ids` is signed.
+    pub fn record_releases(
+        &self,
+        start: &RequestStart,
+        ids: impl IntoIterator<Item = (TradeDate, TradeId)>,
+    ) -> Result<(), OutboxError> {
+        let position = self.get_position(start)?;
+        self.releases.lock().record_ids(ids.into_iter().map(hash_id), position);
+        Ok(())
+    }
+
+    /// Returns whether a release of `id` began after `start`.
+    pub fn has_later_release(
+        &self,
+        start: &RequestStart,
+        id: (TradeDate, TradeId),
+    ) -> Result<bool, OutboxError> {
+        let position = self.get_position(start)?;
+        self.releases.lock().has_later_id(std::iter::once(id).map(hash_id), position)
+    }
+}

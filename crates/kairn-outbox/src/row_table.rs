@@ -1,0 +1,215 @@
+//! The rows that have no final result, each with the submissions that wait for it.
+//!
+//! The table holds one copy of a row. Two copies could get different results, so that a trade is reported
+//! rejected and then settles. Rows with one id and other contents are *variants*. Only the oldest may be signed.
+
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    hash::BuildHasher,
+};
+
+use kairn_protocol::{RequestVersion, TradeNumber, TradeTerms};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use slab::Slab;
+
+use crate::{
+    row::{IdHash, NewRow},
+    submission::Waiter,
+};
+
+/// A table below this capacity keeps its memory when it is empty.
+const MIN_FREED_CAPACITY: usize = 1 << 17;
+
+/// Names a row, also after its removal. Handles order rows by arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowHandle {
+    /// The row's identity in the log.
+    pub(crate) serial: u64,
+    slot: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RowPhase {
+    /// Behind an older variant.
+    Blocked,
+    /// In the [`crate::scheduler::Scheduler`].
+    Queued,
+    Signed,
+    /// The ledger has rejected its date, and the books have yet to be asked.
+    Expired,
+}
+
+pub(crate) struct QueuedRow {
+    pub row: NewRow,
+    pub id_hash: IdHash,
+    /// That of the latest request with the row. Its epoch is 0 until the node has claimed one.
+    pub version: RequestVersion,
+    /// No result of the row has a lower sequence.
+    pub first_sequence: u64,
+    /// The counterparty's unmatched trade with equal terms, or 0.
+    pub match_number: TradeNumber,
+    pub phase: RowPhase,
+    /// Whether the log has a record of the row, and whether that record is current.
+    pub is_stored: bool,
+    pub is_record_current: bool,
+    /// Whether the row has been looked up in the books.
+    pub has_waited: bool,
+    serial: u64,
+    waiter: Option<Waiter>,
+}
+
+#[derive(Default)]
+pub(crate) struct RowTable {
+    rows: Slab<QueuedRow>,
+    pub next_serial: u64,
+    /// The slot of the oldest row with each id.
+    oldest_slots: FxHashMap<IdHash, usize>,
+    /// The slots of all other rows, by id and serial, and by [`hash_contents`].
+    variant_slots: BTreeMap<(IdHash, u64), usize>,
+    variant_contents: FxHashMap<u64, RowHandle>,
+    /// The further waiters of a row, by serial.
+    repeats: FxHashMap<u64, Vec<Waiter>>,
+}
+
+fn hash_contents(id_hash: IdHash, row: &NewRow) -> u64 {
+    let TradeTerms { side, counterparty, instrument, quantity, amount } = row.trade.terms;
+    let optional_terms = row.optional_terms.as_ref().map(kairn_protocol::encode);
+    let terms = (side, counterparty, instrument, quantity, amount, optional_terms);
+    FxBuildHasher.hash_one((
+        id_hash,
+        row.trade.trade_date.0,
+        terms,
+        row.is_held,
+        row.ignores_conflict,
+    ))
+}
+
+impl RowTable {
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn get_handle(&self, slot: usize) -> RowHandle {
+        RowHandle { serial: self.rows[slot].serial, slot }
+    }
+
+    pub fn get_row(&self, handle: RowHandle) -> Option<&QueuedRow> {
+        self.rows.get(handle.slot).filter(|row| row.serial == handle.serial)
+    }
+
+    pub fn get_row_mut(&mut self, handle: RowHandle) -> Option<&mut QueuedRow> {
+        self.rows.get_mut(handle.slot).filter(|row| row.serial == handle.serial)
+    }
+
+    /// Returns the handles of the rows in `slots`, in no order, and whether any slot follows those.
+    pub fn list_slots(&self, slots: std::ops::Range<usize>) -> (Vec<RowHandle>, bool) {
+        let has_more = slots.end < self.rows.capacity();
+        let slots = slots.start..slots.end.min(self.rows.capacity());
+        (
+            slots.filter(|slot| self.rows.contains(*slot)).map(|it| self.get_handle(it)).collect(),
+            has_more,
+        )
+    }
+
+    /// Returns all handles, in no order.
+    pub fn list_handles(&self) -> Vec<RowHandle> {
+        self.rows.iter().map(|(slot, row)| RowHandle { serial: row.serial, slot }).collect()
+    }
+
+    /// Returns the rows with `id_hash`, oldest first.
+    pub fn iter_variants(&self, id_hash: IdHash) -> impl Iterator<Item = RowHandle> {
+        let oldest = self.oldest_slots.get(&id_hash).into_iter();
+        let slots = oldest.flat_map(move |oldest| {
+            let others = self.variant_slots.range((id_hash, 0)..=(id_hash, u64::MAX));
+            [oldest].into_iter().chain(others.map(|(_, slot)| slot))
+        });
+        slots.map(|slot| self.get_handle(*slot))
+    }
+
+    pub fn find_equal_row(&self, id_hash: IdHash, row: &NewRow) -> Option<RowHandle> {
+        let oldest = self.get_handle(*self.oldest_slots.get(&id_hash)?);
+        let is_equal = |handle: &RowHandle| self.rows[handle.slot].row == *row;
+        let find_variant = || self.variant_contents.get(&hash_contents(id_hash, row)).copied();
+        Some(oldest).filter(is_equal).or_else(|| find_variant().filter(is_equal))
+    }
+
+    /// Adds a row that [`Self::find_equal_row`] does not find. It is `Queued` or `Blocked`.
+    pub fn insert_row(
+        &mut self,
+        (id_hash, row): (IdHash, NewRow),
+        (version, first_sequence): (RequestVersion, u64),
+        waiter: Option<Waiter>,
+    ) -> (RowHandle, &mut QueuedRow) {
+        let entry = self.rows.vacant_entry();
+        let handle = RowHandle { serial: self.next_serial, slot: entry.key() };
+        self.next_serial += 1;
+        let phase = match self.oldest_slots.entry(id_hash) {
+            Entry::Vacant(oldest) => {
+                oldest.insert(handle.slot);
+                RowPhase::Queued
+            }
+            Entry::Occupied(_) => {
+                self.variant_slots.insert((id_hash, handle.serial), handle.slot);
+                self.variant_contents.insert(hash_contents(id_hash, &row), handle);
+                RowPhase::Blocked
+            }
+        };
+        let row = entry.insert(QueuedRow {
+            row,
+            id_hash,
+            version,
+            first_sequence,
+            match_number: TradeNumber(0),
+            phase,
+            is_stored: false,
+            is_record_current: false,
+            has_waited: false,
+            serial: handle.serial,
+            waiter,
+        });
+        (handle, row)
+    }
+
+    pub fn add_repeat(&mut self, handle: RowHandle, waiter: Waiter) {
+        let repeats = self.repeats.entry(handle.serial).or_insert_with(|| Vec::with_capacity(1));
+        while repeats.pop_if(|last| last.is_abandoned()).is_some() {}
+        repeats.push(waiter);
+    }
+
+    /// Removes a row that exists. Returns it, the waiter that queued it, those that repeated it, and the
+    /// variant that is now `Queued`.
+    pub fn remove_row(
+        &mut self,
+        handle: RowHandle,
+    ) -> (QueuedRow, (Option<Waiter>, Vec<Waiter>), Option<RowHandle>) {
+        let mut removed = self.rows.remove(handle.slot);
+        let (id_hash, mut successor) = (removed.id_hash, None);
+        if removed.phase == RowPhase::Blocked {
+            self.variant_slots.remove(&(id_hash, handle.serial));
+            self.variant_contents.remove(&hash_contents(id_hash, &removed.row));
+        } else if let Some((&key, &slot)) =
+            self.variant_slots.range((id_hash, 0)..=(id_hash, u64::MAX)).next()
+        {
+            self.variant_slots.remove(&key);
+            self.variant_contents.remove(&hash_contents(id_hash, &self.rows[slot].row));
+            self.oldest_slots.insert(id_hash, slot);
+            self.rows[slot].phase = RowPhase::Queued;
+            successor = Some(self.get_handle(slot));
+        } else {
+            self.oldest_slots.remove(&id_hash);
+        }
+        let repeats =
+            if self.repeats.is_empty() { None } else { self.repeats.remove(&handle.serial) };
+        if self.rows.is_empty() && self.rows.capacity() >= MIN_FREED_CAPACITY {
+            *self = Self { next_serial: self.next_serial, ..Self::default() };
+        }
+        let waiters = (removed.waiter.take(), repeats.unwrap_or_default());
+        (removed, waiters, successor)
+    }
+
+    /// Ends every caller's wait.
+    pub fn drop_waiters(&mut self) {
+        self.rows.iter_mut().for_each(|(_, row)| row.waiter = None);
+        self.repeats.clear();
+    }
+}

@@ -1,0 +1,241 @@
+//! Chooses the rows of the next group.
+//!
+//! Rows go in the order of their arrival, with two exceptions. A row that adds no trade, such as a match, goes
+//! first. A deferred row waits in a *lane*, with the later rows of its scope: one counterparty, or all.
+//!
+//! The ledger defers every new trade of a scope until a group has read the scope's last deferral. So a lane sends only
+//! once all earlier groups have their results. It then sends one row, and more after each success.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use kairn_protocol::{
+    Deferral, MemberId, RequestVersion, TradeDate, TradeNumber, limits::MAX_GROUP_TRADES,
+};
+use tokio::time::Instant;
+
+use crate::row_table::{RowHandle, RowPhase, RowTable};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+/// Each attempt is a log entry, and replicas purge their logs only after a batch has settled.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const LANE_GROWTH_FACTOR: usize = 8;
+/// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
+const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
+
+/// A counterparty, or `None` for all.
+type Scope = Option<MemberId>;
+
+struct Lane {
+    rows: BTreeSet<RowHandle>,
+    deferral: Deferral,
+    /// The lane sends nothing until every group before this sequence has its result.
+    end_sequence: u64,
+    /// When the present series of deferrals began.
+    start_time: Instant,
+    retry_time: Instant,
+    /// The most rows of the next attempt.
+    row_limit: usize,
+    /// Whether an attempt is in flight, and none of its rows has been deferred for this scope.
+    is_attempting: bool,
+}
+
+/// The rows of one group.
+#[derive(Default)]
+pub(crate) struct Selection {
+    pub rows: Vec<RowHandle>,
+    /// The date of the rows that are not matches by number.
+    pub trade_date: Option<TradeDate>,
+    /// Whether a row that was ready did not fit.
+    pub is_full: bool,
+    /// The rows, where one with optional terms counts twice because it can be twice as long.
+    size: usize,
+    size_limit: usize,
+    last_version: RequestVersion,
+}
+
+impl Selection {
+    /// Adds a row if it is `Queued`, and marks it `Signed`. Returns false if it does not fit.
+    fn add_row(&mut self, handle: RowHandle, table: &mut RowTable) -> bool {
+        let row = table.get_row_mut(handle).filter(|row| row.phase == RowPhase::Queued);
+        let Some(row) = row else { return true };
+        let size = self.size + 1 + usize::from(row.row.optional_terms.is_some());
+        // One request is split only where the protocol requires it.
+        let limit =
+            if row.version == self.last_version { MAX_GROUP_TRADES } else { self.size_limit };
+        let date = row.row.trade.trade_date;
+        self.is_full |= size > limit
+            || (row.match_number == TradeNumber(0) && *self.trade_date.get_or_insert(date) != date);
+        if !self.is_full {
+            (self.size, self.last_version, row.phase) = (size, row.version, RowPhase::Signed);
+            self.rows.push(handle);
+        }
+        !self.is_full
+    }
+}
+
+/// Its queues may have handles of rows that are no longer `Queued`, which it skips.
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    priority_rows: VecDeque<RowHandle>,
+    new_rows: VecDeque<RowHandle>,
+    lanes: BTreeMap<Scope, Lane>,
+    /// Since when a row has been ready.
+    ready_time: Option<Instant>,
+    /// Whether the last group left a row that was ready.
+    has_remainder: bool,
+}
+
+impl Scheduler {
+    pub fn push_new_row(&mut self, handle: RowHandle, now: Instant) {
+        self.new_rows.push_back(handle);
+        self.ready_time.get_or_insert(now);
+    }
+
+    /// Queues a row that adds no trade, and so needs no quota.
+    pub fn push_priority_row(&mut self, handle: RowHandle, now: Instant) {
+        self.priority_rows.push_back(handle);
+        self.ready_time.get_or_insert(now);
+    }
+
+    /// Queues a row that is older than those of [`Self::push_new_row`].
+    pub fn push_older_row(&mut self, handle: RowHandle, now: Instant) {
+        self.new_rows.push_front(handle);
+        self.ready_time.get_or_insert(now);
+    }
+
+    /// Takes a row that a quota has deferred. `end_sequence` follows every group that is signed by now.
+    pub fn push_deferred_row(
+        &mut self,
+        (handle, counterparty): (RowHandle, MemberId),
+        deferral: Deferral,
+        end_sequence: u64,
+        now: Instant,
+    ) {
+        let scope = (deferral == Deferral::PairQuota).then_some(counterparty);
+        let lane = self.lanes.entry(scope).or_insert_with(|| Lane {
+            rows: BTreeSet::new(),
+            deferral,
+            end_sequence,
+            start_time: now,
+            retry_time: now,
+            row_limit: 1,
+            is_attempting: false,
+        });
+        let delay = ((now - lane.start_time) / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        (lane.deferral, lane.end_sequence, lane.retry_time) = (deferral, end_sequence, now + delay);
+        (lane.row_limit, lane.is_attempting) = (1, false);
+        // The counterparty's lane may have older rows.
+        let scope = Some(counterparty).filter(|it| self.lanes.contains_key(&Some(*it)));
+        self.lanes.get_mut(&scope).expect("one of the two lanes exists").rows.insert(handle);
+    }
+
+    /// Lets each lane send without its delay, because a quota may have been freed.
+    pub fn end_retry_delays(&mut self, now: Instant) {
+        self.lanes.values_mut().for_each(|lane| lane.retry_time = lane.retry_time.min(now));
+    }
+
+    /// Notes that each group before `unread_sequence` has its result. A lane that keeps up ends.
+    pub fn finish_attempts(&mut self, unread_sequence: u64, table: &RowTable, now: Instant) {
+        let has_ended = |_: &Scope, lane: &mut Lane| {
+            if !lane.is_attempting || lane.end_sequence > unread_sequence {
+                return false;
+            }
+            (lane.is_attempting, lane.start_time) = (false, now);
+            lane.row_limit = lane.row_limit.saturating_mul(LANE_GROWTH_FACTOR);
+            lane.rows.len() <= lane.row_limit.min(MAX_GROUP_TRADES)
+        };
+        let ended = self.lanes.extract_if(.., has_ended).flat_map(|(_, lane)| lane.rows);
+        for handle in BTreeSet::from_iter(ended).into_iter().rev() {
+            if !self.move_to_lane(handle, table) {
+                self.push_older_row(handle, now);
+            }
+        }
+    }
+
+    /// Returns whether the row waits in its counterparty's lane now.
+    fn move_to_lane(&mut self, handle: RowHandle, table: &RowTable) -> bool {
+        let row = table.get_row(handle).filter(|_| !self.lanes.is_empty());
+        let lane = row.and_then(|it| self.lanes.get_mut(&Some(it.row.trade.terms.counterparty)));
+        lane.map(|lane| lane.rows.insert(handle)).is_some()
+    }
+
+    /// Returns why rows wait in a lane, if any do.
+    pub fn get_deferral(&self) -> Option<Deferral> {
+        self.lanes.values().next().map(|lane| lane.deferral)
+    }
+
+    /// Returns the lanes that wait only for their `retry_time`. The lane of all counterparties stops the others.
+    fn iter_idle_lanes(&self, unread_sequence: u64) -> impl Iterator<Item = (&Scope, &Lane)> {
+        let lane_count = if self.lanes.contains_key(&None) { 1 } else { usize::MAX };
+        self.lanes.iter().take(lane_count).filter(move |(_, it)| it.end_sequence <= unread_sequence)
+    }
+
+    /// Returns from when a group could have a row, and whether it would have `size_limit` rows or leave some.
+    pub fn find_ready_time(
+        &self,
+        unread_sequence: u64,
+        size_limit: usize,
+    ) -> Option<(Instant, bool)> {
+        let new_count = if self.lanes.contains_key(&None) { 0 } else { self.new_rows.len() };
+        let row_count = self.priority_rows.len() + new_count;
+        let lane_times = self.iter_idle_lanes(unread_sequence).map(|(_, lane)| lane.retry_time);
+        let time = lane_times.chain(self.ready_time.filter(|_| row_count > 0)).min()?;
+        Some((time, row_count >= size_limit || (self.has_remainder && row_count > 0)))
+    }
+
+    /// Takes the rows of the group with the end of `unread_sequences`. It may find none.
+    pub fn select_rows(
+        &mut self,
+        table: &mut RowTable,
+        unread_sequences: std::ops::Range<u64>,
+        size_limit: usize,
+        now: Instant,
+    ) -> Selection {
+        let mut selection = Selection { size_limit, ..Selection::default() };
+        while self.priority_rows.pop_front_if(|it| selection.add_row(*it, table)).is_some() {}
+        let due = self.iter_idle_lanes(unread_sequences.start).filter(|it| it.1.retry_time <= now);
+        for scope in Vec::from_iter(due.map(|(scope, _)| *scope)) {
+            self.select_lane_rows(scope, &mut selection, table, unread_sequences.end);
+        }
+        let visit_count = if self.lanes.contains_key(&None) { 0 } else { MAX_VISITS_PER_GROUP };
+        for _ in 0..visit_count {
+            let Some(&handle) = self.new_rows.front() else { break };
+            if !self.move_to_lane(handle, table) && !selection.add_row(handle, table) {
+                break;
+            }
+            self.new_rows.pop_front();
+        }
+        self.has_remainder = selection.is_full;
+        if self.priority_rows.is_empty() && self.new_rows.is_empty() {
+            self.ready_time = None;
+            self.new_rows.shrink_to(MAX_VISITS_PER_GROUP);
+        }
+        selection
+    }
+
+    fn select_lane_rows(
+        &mut self,
+        scope: Scope,
+        selection: &mut Selection,
+        table: &mut RowTable,
+        sequence: u64,
+    ) {
+        let mut lane = self.lanes.remove(&scope).expect("the lane is due");
+        let first_count = selection.rows.len();
+        while selection.rows.len() - first_count < lane.row_limit
+            && let Some(&handle) = lane.rows.first()
+            && (self.move_to_lane(handle, table) || selection.add_row(handle, table))
+        {
+            lane.rows.pop_first();
+        }
+        if selection.rows.len() > first_count {
+            (lane.end_sequence, lane.is_attempting) = (sequence + 1, true);
+        }
+        if lane.is_attempting || !lane.rows.is_empty() {
+            self.lanes.insert(scope, lane);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Compares rows with the trades that the ledger has accepted already.
+//!
+//! A row with such a trade's date and id adds no trade, so it needs no quota and goes first. If it conflicts, the
+//! trade must not settle while the row waits, so the control stream disputes it under the row's version.
+//!
+//! A row meets the counterparty's notice if that comes later. For an earlier trade, the owner looks up each row that
+//! has waited in the books, once.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{
+    Command, CommandFields, InstructionOutcome, Receipt, RequestVersion, SignedCommand, TradeAck,
+    TradeDate, TradeId, TradeInstruction, TradeNumber, TradeReference, TradeRejection,
+    limits::MAX_COMMAND_ITEMS,
+};
+use tokio::time::Instant;
+
+use super::{OutboxState, Phase};
+use crate::{
+    control_stream::CommandRequest,
+    effect::{Answers, Effect},
+    known_trades::KnownTrade,
+    row::{IdHash, NewRow},
+    row_table::{RowHandle, RowPhase},
+};
+
+/// A row whose date the ledger has rejected. A pending trade with its date and id can still settle.
+pub struct ExpiredRow {
+    pub row: NewRow,
+    pub version: RequestVersion,
+    /// A rejected row leaves its id free, so it concerns no trade from this number on.
+    pub end_number: TradeNumber,
+    handle: RowHandle,
+}
+
+impl OutboxState {
+    /// Takes the counterparties' new trades in the member's stream.
+    pub fn handle_notices(&mut self, notices: Vec<KnownTrade>, now: Instant) {
+        if matches!(self.phase, Phase::Active(_)) {
+            let unclaimed = self.compare_rows(notices, now);
+            unclaimed.into_iter().for_each(|known| self.unmatched.insert_trade(known, now));
+        }
+    }
+
+    /// Returns a value that exceeds the serial of every row so far.
+    pub fn get_next_serial(&self) -> u64 {
+        self.rows.next_serial
+    }
+
+    /// Returns the date and id of up to `max_count` rows below `end_serial` that have not been returned before. Pass
+    /// the books' trades with those to [`Self::handle_booked_trades`]. It is `None` once there are no more.
+    pub fn take_unchecked_ids(
+        &mut self,
+        end_serial: u64,
+        max_count: usize,
+    ) -> Option<Vec<(TradeDate, TradeId)>> {
+        let is_due = |it: &&RowHandle| it.serial < end_serial && self.takeover_index.is_none();
+        let count = self.unchecked_rows.iter().take(max_count).take_while(is_due).count();
+        if count == 0 || !matches!(self.phase, Phase::Active(_)) {
+            self.unchecked_rows.shrink_to(max_count.max(2 * self.unchecked_rows.len()));
+            return None;
+        }
+        self.is_checking_rows = true;
+        let ids = self.unchecked_rows.drain(..count).filter_map(|handle| {
+            let row = self.rows.get_row_mut(handle)?;
+            row.has_waited = true;
+            Some((row.row.trade.trade_date, row.row.trade.trade_id))
+        });
+        Some(ids.collect())
+    }
+
+    pub fn handle_booked_trades(&mut self, trades: Vec<KnownTrade>, now: Instant) {
+        self.is_checking_rows = false;
+        self.compare_rows(trades, now);
+    }
+
+    /// Returns whether a row below `end_serial` may dispute a trade, without a command that does so being signed.
+    pub fn has_unchecked_rows(&self, end_serial: u64) -> bool {
+        let is_due = |handle: &RowHandle| handle.serial < end_serial;
+        self.is_checking_rows
+            || self.unchecked_rows.front().is_some_and(is_due)
+            || self.expired_rows.front().is_some_and(|(handle, _)| is_due(handle))
+    }
+
+    /// Returns those of `trades` that await a match, and whose id no row has.
+    fn compare_rows(&mut self, mut trades: Vec<KnownTrade>, now: Instant) -> Vec<KnownTrade> {
+        let mut disputes = BTreeMap::<_, Vec<_>>::new();
+        trades.retain(|known| {
+            let handles = Vec::from_iter(self.rows.iter_variants(known.id_hash));
+            for &handle in &handles {
+                let row = self.rows.get_row(handle).expect("the handle is current");
+                let id = (row.row.trade.trade_date, row.row.trade.trade_id);
+                if id != (known.trade.trade_date, known.trade.trade_id)
+                    || row.phase == RowPhase::Expired
+                {
+                    continue;
+                }
+                if row.has_waited && known.is_disputed_by(&row.row) {
+                    disputes.entry(row.version).or_default().push(known.number);
+                }
+                let is_match = known.awaits_match && known.has_terms_of(&row.row);
+                self.prioritise_row(handle, is_match.then_some(known.number), now);
+            }
+            handles.is_empty() && known.awaits_match
+        });
+        for (version, numbers) in disputes {
+            self.push_disputes(version, &numbers);
+        }
+        trades
+    }
+
+    /// Disputes `numbers` for rows of `version`.
+    fn push_disputes(&mut self, version: RequestVersion, numbers: &[TradeNumber]) {
+        let Phase::Active(signer) = &self.phase else { return };
+        let (history_epoch, version) = (Some(signer.history_epoch), Some(version));
+        for numbers in numbers.chunks(MAX_COMMAND_ITEMS) {
+            let items =
+                numbers.iter().map(|it| (TradeReference::Number(*it), TradeInstruction::Dispute));
+            let fields = CommandFields { history_epoch, version, request_key: None };
+            let request = CommandRequest::new(&Command::InstructTrades(items.collect()), &fields);
+            self.control.push_request(request.expect("MAX_COMMAND_ITEMS numbers fit a command"));
+        }
+        self.sign_commands();
+    }
+
+    /// Rejects the rows whose ids `command` has withdrawn. The ledger would give them no other result.
+    pub(super) fn reject_withdrawn_rows(
+        &mut self,
+        command: &SignedCommand,
+        receipt: &Receipt,
+        now: Instant,
+    ) {
+        let Receipt::InstructionOutcomes(outcomes) = receipt else { return };
+        let is_relevant = self.count_rows() > 0 && outcomes.contains(&InstructionOutcome::Recorded);
+        let Some(Ok(Command::InstructTrades(items))) =
+            is_relevant.then(|| command.decode_command())
+        else {
+            return;
+        };
+        let (mut answers, ack) =
+            (Answers::default(), TradeAck::Rejected(TradeRejection::Withdrawn));
+        for (item, outcome) in items.into_iter().zip(outcomes) {
+            let (
+                (TradeReference::Id(date, id), TradeInstruction::Cancel),
+                InstructionOutcome::Recorded,
+            ) = (item, outcome)
+            else {
+                continue;
+            };
+            for handle in Vec::from_iter(self.rows.iter_variants(IdHash::from_id(&id))) {
+                if self
+                    .get_row(handle)
+                    .is_some_and(|it| (it.trade.trade_date, it.trade.trade_id) == (date, id))
+                {
+                    self.finish_row(handle, Some(ack), &mut answers, now);
+                }
+            }
+        }
+        self.effects.push(Effect::Answer(answers));
+    }
+
+    pub(super) fn mark_expired(&mut self, handle: RowHandle, next_number: TradeNumber) {
+        let Some(row) = self.rows.get_row_mut(handle) else { return };
+        row.phase = RowPhase::Expired;
+        self.expired_rows.push_back((handle, next_number));
+        if !matches!(self.effects.last(), Some(Effect::CheckExpiredRows)) {
+            self.effects.push(Effect::CheckExpiredRows);
+        }
+    }
+
+    /// Returns up to `max_count` rows that need [`Self::finish_expired_rows`]. They stay in the outbox until then, so
+    /// that a restart does not lose a dispute.
+    pub fn list_expired_rows(&mut self, max_count: usize) -> Vec<ExpiredRow> {
+        while self.expired_rows.pop_front_if(|(it, _)| self.rows.get_row(*it).is_none()).is_some() {
+        }
+        let rows = self.expired_rows.iter().take(max_count).filter_map(|&(handle, end_number)| {
+            let row = self.rows.get_row(handle)?;
+            Some(ExpiredRow { row: row.row.clone(), version: row.version, end_number, handle })
+        });
+        rows.collect()
+    }
+
+    /// Gives each row its result, unless a later request has repeated it. The owner has sent any dispute.
+    pub fn finish_expired_rows(&mut self, results: Vec<(ExpiredRow, TradeAck)>, now: Instant) {
+        let mut answers = Answers::default();
+        for (ExpiredRow { handle, version, .. }, ack) in results {
+            if self.rows.get_row(handle).is_some_and(|row| row.version == version) {
+                self.finish_row(handle, Some(ack), &mut answers, now);
+            }
+        }
+        self.effects.push(Effect::Answer(answers));
+    }
+}
