@@ -35,7 +35,7 @@ use crate::{
     legacy::{check_directory_age, release_matched_holds},
     liveness::answer_probes,
     metrics::Metrics,
-    outbox::{Outbox, compare_rows_with_books, send_commands},
+    outbox::{Outbox, compare_rows_with_books, send_commands, watch_quotas},
     remote_checkpoint::restore_checkpoint,
     role::{NodeRole, PromotionRequest, RoleManager},
 };
@@ -516,6 +516,7 @@ async fn send_policy_commands(
         answer_probes(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),
+        watch_quotas(&context),
         compare_rows_with_books(&context)
     )
     .map(drop)

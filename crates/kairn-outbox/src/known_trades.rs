@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use kairn_protocol::{OptionalTerms, SubmissionNotice, TaggedFields, TradeNumber, TradeTerms};
+use kairn_protocol::{
+    OptionalTerms, SubmissionNotice, TaggedFields, TradeNumber, TradeTerms, limits::MAX_AMOUNT,
+};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -41,8 +43,11 @@ impl KnownTrade {
 
     /// Returns whether `row`, which has the trade's date and id, disputes it.
     pub fn is_disputed_by(&self, row: &NewRow) -> bool {
-        !(self.has_terms_of(row) || row.ignores_conflict || self.is_own_submission)
-            && row.trade.terms.counterparty == self.trade.terms.counterparty
+        let TradeTerms { counterparty, quantity, amount, .. } = row.trade.terms;
+        // The ledger rejects invalid terms before it compares them.
+        [quantity, amount].iter().all(|it| (1..=MAX_AMOUNT).contains(it))
+            && counterparty == self.trade.terms.counterparty
+            && !(self.has_terms_of(row) || row.ignores_conflict || self.is_own_submission)
     }
 }
 

@@ -21,6 +21,8 @@ use crate::row_table::{RowHandle, RowPhase, RowTable};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// Each attempt is a log entry, and replicas purge their logs only after a batch has settled.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A delay is this many times as long as the deferrals have lasted. [`Scheduler::end_retry_delays`] ends it.
+const RETRY_DELAY_FACTOR: u32 = 3;
 const LANE_GROWTH_FACTOR: usize = 8;
 /// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
 const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
@@ -40,6 +42,8 @@ struct Lane {
     row_limit: usize,
     /// Whether an attempt is in flight, and none of its rows has been deferred for this scope.
     is_attempting: bool,
+    /// Whether a quota may have been freed since the last attempt was signed.
+    has_new_room: bool,
 }
 
 /// The rows of one group.
@@ -123,8 +127,10 @@ impl Scheduler {
             retry_time: now,
             row_limit: 1,
             is_attempting: false,
+            has_new_room: false,
         });
-        let delay = ((now - lane.start_time) / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let factor = if lane.has_new_room { 0 } else { RETRY_DELAY_FACTOR };
+        let delay = ((now - lane.start_time) * factor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         (lane.deferral, lane.end_sequence, lane.retry_time) = (deferral, end_sequence, now + delay);
         (lane.row_limit, lane.is_attempting) = (1, false);
         // The counterparty's lane may have older rows.
@@ -134,7 +140,9 @@ impl Scheduler {
 
     /// Lets each lane send without its delay, because a quota may have been freed.
     pub fn end_retry_delays(&mut self, now: Instant) {
-        self.lanes.values_mut().for_each(|lane| lane.retry_time = lane.retry_time.min(now));
+        for lane in self.lanes.values_mut() {
+            (lane.retry_time, lane.has_new_room) = (lane.retry_time.min(now), true);
+        }
     }
 
     /// Notes that each group before `unread_sequence` has its result. A lane that keeps up ends.
@@ -232,7 +240,8 @@ impl Scheduler {
             lane.rows.pop_first();
         }
         if selection.rows.len() > first_count {
-            (lane.end_sequence, lane.is_attempting) = (sequence + 1, true);
+            (lane.end_sequence, lane.is_attempting, lane.has_new_room) =
+                (sequence + 1, true, false);
         }
         if lane.is_attempting || !lane.rows.is_empty() {
             self.lanes.insert(scope, lane);

@@ -9,7 +9,7 @@ use futures::{
 };
 use kairn_client::ClientError;
 use kairn_http::Hop;
-use kairn_outbox::{Answers, Effect};
+use kairn_outbox::{Answers, Effect, OutboxState, RowDelay};
 use kairn_protocol::{Command, Outcome, SignedCommand};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -19,6 +19,8 @@ use crate::{MemberError, context::Context};
 /// The pause before a command whose epoch or key the ledger does not accept is sent again. By then the node has
 /// usually changed its role, or stopped.
 const RESEND_DELAY: Duration = Duration::from_millis(500);
+
+const PARAMETERS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stops the outbox when its task ends or is aborted.
 struct StopGuard(Arc<Outbox>);
@@ -67,6 +69,22 @@ pub(crate) fn send_commands(
                 () = outbox.work_available.notified() => {}
                 Some(()) = OptionFuture::from(deadline.map(wait_until_due)) => {}
             }
+        }
+    }
+}
+
+/// Retries deferred rows once the operator has changed a quota, which the member's stream does not show. Each attempt
+/// would be a log entry, and a query is none.
+pub(crate) async fn watch_quotas(context: &Context) -> Result<(), MemberError> {
+    let mut known_parameters = None;
+    loop {
+        sleep(PARAMETERS_POLL_INTERVAL).await;
+        if matches!(context.outbox.read(OutboxState::get_delay), Some(RowDelay::Deferred(_)))
+            && let Ok(directory) = context.directory.refresh(&context.client).await
+            && known_parameters.replace(directory.parameters().clone()).as_ref()
+                != Some(directory.parameters())
+        {
+            context.outbox.update(|state| state.retry_deferred_rows(Instant::now()));
         }
     }
 }
