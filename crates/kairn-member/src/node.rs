@@ -35,7 +35,7 @@ use crate::{
     legacy::{check_directory_age, release_matched_holds},
     liveness::answer_probes,
     metrics::Metrics,
-    outbox::{Outbox, compare_rows_with_books, send_commands, watch_quotas},
+    outbox::{Outbox, compare_rows_with_books, send_commands, watch_delays},
     remote_checkpoint::restore_checkpoint,
     role::{NodeRole, PromotionRequest, RoleManager},
 };
@@ -138,7 +138,7 @@ impl MemberNode {
         disk.run(move |disk| claim_directory(disk, network_id, member)).await?;
         let own_problem = ActivationProblem::default();
         let problem = host.map_or(&own_problem, |host| &host.activation_problem);
-        if wait_for_required_rules(&client, member, problem).await? {
+        if wait_for_required_rules(&client, &disk, (member, options.is_standby), problem).await? {
             identity = wait_for_identity(&client).await?;
         }
         client.enable_gateways().await;
@@ -516,7 +516,7 @@ async fn send_policy_commands(
         answer_probes(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),
-        watch_quotas(&context),
+        watch_delays(&context),
         compare_rows_with_books(&context)
     )
     .map(drop)

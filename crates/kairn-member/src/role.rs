@@ -114,6 +114,15 @@ fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeVi
     }
 }
 
+/// Returns the role in which a node would start now, if no original of its directory runs.
+pub(crate) async fn find_start_role(
+    disk: &Arc<Disk>,
+    is_standby: bool,
+    view: &NodeView,
+) -> Result<NodeRole, MemberError> {
+    Ok(decide_start_role(disk.run(|disk| disk.read(&get_role_file())).await?, is_standby, view))
+}
+
 /// Returns whether the directory's node starts as the active one, unless another has taken over.
 pub(crate) fn expects_active_role(disk: &Disk, is_standby: bool) -> Result<bool, MemberError> {
     let stored = disk.read(&get_role_file())?;

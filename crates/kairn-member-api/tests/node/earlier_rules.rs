@@ -10,7 +10,7 @@ use crate::{fixture::*, process_fixture::*};
 async fn waiting_node_names_the_activation_that_it_needs() {
     let fixture = ProcessFixture::start_with_rules(get_noon_ms(), 3).await;
     let buyer = MemberProcess::spawn(fixture.create_config(BUYER)).await;
-    let expected = "needs rules 5, and the network has rules 3";
+    let expected = "needs rules 6, and the network has rules 3";
     wait_until(async || buyer.api.get_status().await.err()?.to_string().find(expected)).await;
     let error = buyer.api.submit_trades(&[fixture.create_trade("T1", 10)]).await.unwrap_err();
     assert!(error.to_string().contains(expected), "{error}");

@@ -58,7 +58,7 @@ async fn repeated_key_of_a_released_hold_does_not_keep_a_matched_trade_pending()
     let (buyer, seller) = fixture.start_nodes(OWN_RECORD_POLICY).await;
     sleep(Duration::from_millis(500)).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
-    let (hold, release) = (Command::Hold { trade }, Command::Release { trade });
+    let (hold, release) = (create_hold(trade), create_release(trade));
     for (command, key) in [(hold.clone(), "hold"), (release, "release"), (hold, "hold")] {
         await_bounded(buyer.execute_command(command, Some(key))).await.unwrap();
     }
@@ -122,8 +122,7 @@ async fn restart_keeps_a_flagged_conflict_whose_unflagged_copy_was_answered() {
     for (amount, holds_conflicts) in [(11, false), (12, false), (12, true)] {
         let mut rows = create_trades(BUYER, 0..1);
         rows[0].terms.amount = amount;
-        let submission = buyer.submit_trades_with_flag(&rows, Some(holds_conflicts));
-        submissions.push(submission.await.unwrap());
+        submissions.push(submit_with_flag(&buyer, &rows, holds_conflicts).await);
         sleep(BATCH_INTERVAL).await;
     }
     assert_eq!(buyer.list_queued_trades().await.unwrap().len(), 3);

@@ -42,8 +42,8 @@ async fn unsigned_trades_survive_a_power_loss_and_leave_in_few_groups() {
     assert!(matches!(submit_trades(&buyer, 0..1).await[..], [TradeAck::Duplicate(_)]));
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 800_000, 0).await;
-    let next_sequence = buyer.client().get_identity().await.unwrap().next_sequence;
-    assert!(next_sequence - buyer.node_epoch().claim_sequence() < 35);
+    let first_sequence = CommandStream::Trades.compute_first_sequence(buyer.node_epoch());
+    assert!(buyer.client().get_trade_sequence().await.unwrap() - first_sequence < 30);
     fixture.cut_power(buyer);
     assert_eq!(fixture.start_node(BUYER).await.get_outbox_status().trade_count, 0);
 }
@@ -81,7 +81,7 @@ async fn refused_trades_wait_with_the_reason_and_delay_no_funding_answer() {
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     let submission = buyer.submit_trades(create_trades(BUYER, 0..80_000)).await.unwrap();
     sleep(BATCH_INTERVAL).await;
-    let delay = Some(Delay::Network(SubmitDelay::Refused(Refusal::BatchFull)));
+    let delay = Some(Delay::Deferred(Deferral::BatchFull));
     assert_eq!(buyer.get_outbox_status(), OutboxStatus { trade_count: 80_000 - 4096, delay });
     await_bounded(buyer.wait_for_batch(BatchId(1))).await.unwrap();
     let holdings = buyer.read_books(|books| books.compute_holdings()).await;

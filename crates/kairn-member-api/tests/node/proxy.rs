@@ -52,7 +52,7 @@ pub type Falsifier = fn(Event) -> Option<Event>;
 /// Raises the amount of each received trade, and the cash debit of each call to match.
 pub fn double_amounts(mut event: Event) -> Option<Event> {
     match &mut event {
-        Event::TradeReceived { terms, .. } => terms.amount *= 2,
+        Event::CounterpartySubmitted(notice) => notice.terms.amount *= 2,
         Event::FundingCalled(call) => {
             call.positions.iter_mut().take(1).for_each(|cash| cash.net *= 2)
         }

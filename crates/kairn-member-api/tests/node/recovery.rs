@@ -15,13 +15,20 @@ use crate::{fixture::*, proxy::delay_streams};
 
 #[derive(Default)]
 struct Recorder {
-    group_sizes: Mutex<Vec<u32>>,
+    group_sizes: Mutex<Vec<usize>>,
+    answered_ids: Mutex<Vec<TradeId>>,
     called_batches: Mutex<Vec<BatchId>>,
 }
 
 impl Observer for Recorder {
-    fn on_trades_acknowledged(&self, _: &TradeGroup, acks: &TradeAcks) {
-        self.group_sizes.lock().push(acks.row_count);
+    fn on_trade_answered(&self, _: TradeDate, trade_id: &TradeId, _: TradeAck) {
+        self.answered_ids.lock().push(*trade_id);
+    }
+
+    fn on_command_recorded(&self, _: LogIndex, recorded: &RecordedCommand) {
+        if let Ok(Command::SubmitRows(group)) = recorded.command.decode_command() {
+            self.group_sizes.lock().push(group.iter_rows().count());
+        }
     }
 
     fn on_funding_called(&self, _: LogIndex, call: &FundingCall) {
@@ -42,6 +49,8 @@ async fn sends_at_once_when_idle_and_groups_the_trades_that_follow() {
     sleep(BATCH_INTERVAL).await;
     let acks = submit_trades(&node, 14..5000).await;
     assert!(matches!(acks[..2], [TradeAck::Duplicate(_), TradeAck::Accepted(_)]));
+    sleep(BATCH_INTERVAL).await;
+    assert_eq!(recorder.answered_ids.lock().len(), 5001);
     let expected_sizes = [1, 5, 5, 4, 4096, 890];
     assert_eq!((acks.len(), &recorder.group_sizes.lock()[..]), (4986, &expected_sizes[..]));
 }
@@ -92,7 +101,7 @@ async fn rebuilds_books_and_sequence_from_the_key_alone() {
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     submit_trades(&buyer, 0..10).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 10..20).await[0] else { panic!() };
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    buyer.execute_command(create_hold(trade), None).await.unwrap();
     wait_for_batches(&buyer, 8).await;
     fixture.cut_power(buyer);
     fixture.disks[0] = MemoryFileSystem::new(9);
@@ -160,7 +169,7 @@ async fn restart_reads_little_and_keeps_idempotency_keys_after_a_long_history() 
     assert_buyer_books(&buyer, 6001, 0).await;
     let called_batches = recorder.called_batches.lock();
     assert!(called_batches[0] > BatchId(15) && called_batches.len() <= 4, "{called_batches:?}");
-    assert!(recorder.group_sizes.lock().is_empty());
+    assert!(recorder.answered_ids.lock().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -228,20 +237,11 @@ async fn steady_commands_do_not_starve_the_trades_from_before_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_copy_of_a_group_from_a_lost_disk_is_not_a_rollback() {
+async fn group_of_another_program_is_not_a_rollback() {
     let mut fixture = Fixture::start(9, create_parameters()).await;
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     let earlier_process = fixture.connect(&get_bic(BUYER));
-    let trades = create_trades(BUYER, 0..2);
-    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-    let late_copy = SignedCommand::sign(
-        earlier_process.network_id(),
-        Principal::Member(BUYER),
-        earlier_process.get_identity().await.unwrap().next_sequence,
-        &Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows)),
-        earlier_process.key(),
-    );
-    earlier_process.submit(late_copy).await.unwrap();
+    submit_directly(&earlier_process, &create_trades(BUYER, 0..2)).await;
     sleep(Duration::from_millis(500)).await;
     let acks = submit_trades(&buyer, 0..2).await;
     wait_for_batches(&buyer, 3).await;
@@ -280,12 +280,13 @@ async fn withdrawal_in_flight_from_a_lost_disk_does_not_apply_beside_its_retry()
     let mut fixture = Fixture::start(11, create_parameters()).await;
     let earlier_process = fixture.connect(&get_bic(BUYER));
     let withdrawal = create_withdrawal(7);
-    let in_flight = SignedCommand::sign_payload(
-        earlier_process.network_id(),
-        Principal::Member(BUYER),
-        earlier_process.get_identity().await.unwrap().next_sequence + 200,
-        SignedCommand::encode_payload(&withdrawal, Some(RequestKey::new(b"first", &withdrawal))),
-        earlier_process.key(),
+    let request_key = Some(RequestKey::new(b"first", &withdrawal));
+    let sequence = earlier_process.get_identity().await.unwrap().next_sequence;
+    let in_flight = sign_command(
+        &earlier_process,
+        sequence,
+        &withdrawal,
+        &CommandFields { request_key, ..Default::default() },
     );
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     wait_for_batches(&buyer, 1).await;

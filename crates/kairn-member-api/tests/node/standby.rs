@@ -112,8 +112,7 @@ async fn crash_during_start(fixture: &mut Fixture, delay: Duration) {
 /// Applies the claim of `epoch` that a node of the buyer sent before its machine was lost.
 async fn deliver_delayed_claim(client: &Client, epoch: NodeEpoch) -> Outcome {
     let claim = Command::ClaimEpoch { node: NodeId(7), is_promoted: false, nonce: 0 };
-    let (signer, sequence) = (Principal::Member(BUYER), epoch.claim_sequence());
-    let claim = SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
+    let claim = sign_command(client, epoch.claim_sequence(), &claim, &CommandFields::default());
     await_bounded(client.submit_without_timeout(claim)).await.unwrap()
 }
 
@@ -390,7 +389,7 @@ async fn active_node_answers_each_probe_of_one_page() {
     wait_for_batches(&promoted, 1).await;
     let (client, probe) = (fixture.connect(&get_bic(BUYER)), Command::Authorise(Vec::new()));
     let next_sequence = client.get_identity().await.unwrap().next_sequence;
-    let sequences = [next_sequence + 32, next_sequence + 64];
+    let sequences = [next_sequence, next_sequence + 1];
     fixture.cluster.network.set_host_isolated("standby", true);
     for sequence in sequences {
         client.execute_with_sequence(&probe, sequence).await.unwrap();
@@ -459,21 +458,22 @@ async fn conflicting_row_of_a_superseded_node_undoes_no_release_at_the_failback(
     fixture.set_isolated(BUYER, true);
     let mut conflict = create_trades(BUYER, 0..1);
     conflict[0].terms.amount += 1;
-    buyer.submit_trades(conflict).await.unwrap();
+    buyer.submit_trades(conflict.clone()).await.unwrap();
     standby.promote().await.unwrap();
-    for command in [Command::Hold { trade }, Command::Release { trade }] {
+    for command in [create_hold(trade), create_release(trade)] {
         standby.execute_command(command, None).await.unwrap();
     }
     fixture.set_isolated(BUYER, false);
-    let error = await_bounded(buyer.promote()).await.unwrap_err();
-    assert!(matches!(error, MemberError::QueuedRowConflictsWithRelease(_)), "{error}");
+    await_bounded(buyer.promote()).await.unwrap();
     sleep(5 * BATCH_INTERVAL).await;
     let is_held = move |books: &Books| books.get_instructions(trade).own.is_held;
-    assert!(!buyer.read_books(is_held).await);
-    assert_eq!((buyer.role(), standby.role()), (NodeRole::Superseded, NodeRole::Active));
+    assert_eq!(
+        (buyer.read_books(is_held).await, buyer.get_outbox_status().trade_count),
+        (false, 0)
+    );
 
-    // The row may also be the later request, so it has kept its conflict flag.
-    buyer.promote_with_flag(true).await.unwrap();
+    // A new submission of the row follows the release.
+    buyer.submit_trades(conflict).await.unwrap();
     sleep(5 * BATCH_INTERVAL).await;
     assert!(buyer.read_books(is_held).await);
 }
@@ -495,11 +495,7 @@ async fn failback_sends_the_rows_that_can_undo_no_release() {
     rows[..2].iter_mut().for_each(|row| row.terms.amount += 1);
     buyer.submit_trades(rows).await.unwrap();
     standby.promote().await.unwrap();
-    for command in [
-        Command::Hold { trade: held },
-        Command::Hold { trade: matched },
-        Command::Release { trade: matched },
-    ] {
+    for command in [create_hold(held), create_hold(matched), create_release(matched)] {
         standby.execute_command(command, None).await.unwrap();
     }
     fixture.set_isolated(BUYER, false);
@@ -514,8 +510,7 @@ async fn failback_sends_the_rows_that_can_undo_no_release() {
 #[tokio::test(start_paused = true)]
 async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
     let mut concurrent_count = 0;
-    // The time between the check and the claim is about 200 ms, and its bounds vary between runs.
-    for (delay_ms, is_bulk) in (1200..2200).step_by(20).zip([false, true].into_iter().cycle()) {
+    for delay_ms in (0..2200).step_by(100) {
         let mut fixture = Fixture::start(1, create_parameters()).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         let standby =
@@ -528,27 +523,18 @@ async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
         conflicts.iter_mut().for_each(|row| row.terms.amount += 1);
         buyer.submit_trades(conflicts).await.unwrap();
         standby.promote().await.unwrap();
-        standby.execute_command(Command::Hold { trade }, None).await.unwrap();
+        standby.execute_command(create_hold(trade), None).await.unwrap();
         fixture.set_isolated(BUYER, false);
         wait_until(async || (buyer.role() == NodeRole::Superseded).then_some(())).await;
         fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
         let (promotion, release) = tokio::join!(await_bounded(buyer.promote()), async {
             sleep(Duration::from_millis(delay_ms)).await;
-            let command = match is_bulk {
-                true => {
-                    Command::Instruct { instruction: Instruction::Release, trades: vec![trade] }
-                }
-                false => Command::Release { trade },
-            };
             // The counterparty's release must not keep a row from holding its trade.
-            let own_release = standby.execute_command(command, (!is_bulk).then_some("key"));
-            let other_release = seller.execute_command(Command::Release { trade: disputed }, None);
+            let own_release = standby.execute_command(create_release(trade), None);
+            let other_release = seller.execute_command(create_release(disputed), None);
             tokio::join!(own_release, other_release).0
         });
-        if let Err(error) = promotion {
-            assert!(matches!(error, MemberError::QueuedRowConflictsWithRelease(_)), "{error}");
-            continue;
-        }
+        promotion.unwrap();
         concurrent_count += usize::from(release.is_ok());
         wait_until(async || (buyer.get_outbox_status().trade_count == 0).then_some(())).await;
         sleep(5 * BATCH_INTERVAL).await;
@@ -556,7 +542,7 @@ async fn failback_undoes_no_release_at_any_time_of_the_promotion() {
             move |books: &Books| [trade, disputed].map(|it| books.get_instructions(it).own.is_held);
         assert_eq!(buyer.read_books(list_holds).await, [release.is_err(), true], "{delay_ms} ms");
     }
-    assert!(concurrent_count >= 2, "the delays miss the time between the check and the claim");
+    assert!((2..20).contains(&concurrent_count), "the delays miss the claim");
 }
 
 /// Records the role of `node` at the moment of each wake-up, which another thread could read then.

@@ -58,7 +58,7 @@ async fn continues_after_a_replica_omits_a_group_that_nets_to_zero() {
     let mut fixture = Fixture::start(6, create_parameters()).await;
     let _seller = fixture.start_node(SELLER).await;
     falsify_streams(&mut fixture, BUYER, 2, |event| {
-        omit_command(event, |command| matches!(command, Command::SubmitTrades(_)))
+        omit_command(event, |command| matches!(command, Command::SubmitRows(_)))
     });
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
@@ -307,18 +307,16 @@ async fn later_sequence_does_not_hide_that_a_restore_lost_a_withdrawal() {
         let backup = back_up_after_batch(&mut fixture, &buyer).await;
         buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap();
         let client = fixture.connect(&get_bic(BUYER));
-        let sequence = client.get_identity().await.unwrap().next_sequence;
+        let sequence = client.get_identity().await.unwrap().next_sequence - 1;
         buyer.shut_down().await;
         restore_cluster(&mut fixture, backup);
         if is_replaced {
             fixture.start_buyer_on("new", &MemoryFileSystem::new(9)).await;
         } else {
-            // This command was in flight during the restore.
-            let (command, epoch) = (create_withdrawal(2), Some(HistoryEpochId::default()));
-            let payload = SignedCommand::encode_payload_in_epoch(&command, None, epoch);
-            let (network_id, signer) = (client.network_id(), Principal::Member(BUYER));
-            let signed =
-                SignedCommand::sign_payload(network_id, signer, sequence, payload, client.key());
+            // A copy of the lost command was in flight during the restore.
+            let fields =
+                CommandFields { history_epoch: Some(HistoryEpochId(0)), ..Default::default() };
+            let signed = sign_command(&client, sequence, &create_withdrawal(1), &fields);
             let outcome = await_bounded(client.submit_without_timeout(signed)).await.unwrap();
             assert_eq!(outcome, Outcome::Rejected(Rejection::WrongHistoryEpoch));
         }
@@ -461,7 +459,7 @@ async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     let backup = back_up_after_batch(&mut fixture, &buyer).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
-    let (command, key) = (Command::Cancel { trade }, Some("key"));
+    let (command, key) = (create_instruction(trade, TradeInstruction::Cancel), Some("key"));
     let client = fixture.connect(&get_bic(BUYER));
     let start_index = client.get_identity().await.unwrap().log_index;
     buyer.execute_command(command.clone(), None).await.unwrap();
@@ -493,10 +491,10 @@ async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key
     // Without a match, the seller could cancel the trade alone.
     assert_eq!(submit_trades(&buyer, 1..2).await, [TradeAck::Duplicate(trade)]);
     let receipt = seller.execute_command(command.clone(), None).await.unwrap();
-    assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
+    assert_eq!(receipt, Receipt::InstructionOutcomes(vec![InstructionOutcome::Applied(trade)]));
 
     let receipt = buyer.execute_command(command, key).await.unwrap();
-    assert_eq!(receipt, Receipt::Cancellation { is_complete: true });
+    assert_eq!(receipt, Receipt::InstructionOutcomes(vec![InstructionOutcome::Cancelled(trade)]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,4 +1,4 @@
-//! A node waits for rules 5, and then takes over what nodes of earlier releases left in the stream.
+//! A node waits for rules 6, and then takes over what nodes of earlier releases left in the stream.
 
 use std::{path::Path, time::Duration};
 
@@ -39,16 +39,18 @@ async fn list_own_holds(node: &MemberNode) -> Vec<bool> {
 
 #[tokio::test(start_paused = true)]
 async fn node_reports_its_rules_and_starts_at_their_activation() {
-    for rules_version in 1..=4 {
+    for rules_version in 1..=5 {
         let mut fixture = Fixture::start_with_rules(1, create_parameters(), rules_version).await;
         let operator = fixture.connect("operator");
         let suspension = Command::SetSuspended { member: SELLER, is_suspended: true };
         operator.execute(&suspension).await.unwrap();
         let activate_rules = async {
-            sleep(START_TIME).await;
-            let first_batch = operator.get_status().await.unwrap().pipeline.collecting_batch();
-            let (version, first_batch) = (RULES_VERSION, first_batch.next());
-            operator.execute(&Command::ActivateRules { version, first_batch }).await.unwrap();
+            for version in 5.max(rules_version + 1)..=RULES_VERSION {
+                sleep(START_TIME).await;
+                let first_batch =
+                    operator.get_status().await.unwrap().pipeline.collecting_batch().next();
+                operator.execute(&Command::ActivateRules { version, first_batch }).await.unwrap();
+            }
         };
         let start_node = async {
             let node = await_bounded(fixture.start_node(BUYER)).await;
@@ -60,6 +62,7 @@ async fn node_reports_its_rules_and_starts_at_their_activation() {
         await_bounded(buyer.execute_command(create_withdrawal(7), Some("k"))).await.unwrap();
         wait_for_batches(&buyer, 2).await;
         assert_buyer_books(&buyer, 7, 0).await;
+        assert_eq!(operator.get_node(BUYER).await.unwrap().reported_rules, RULES_VERSION);
     }
 }
 

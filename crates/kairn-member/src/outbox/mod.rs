@@ -9,4 +9,4 @@ mod sender;
 pub(crate) use books_checks::compare_rows_with_books;
 pub(crate) use files::OutboxFiles;
 pub use handle::{Delay, MAX_QUEUED_TRADES, Outbox, OutboxStatus};
-pub(crate) use sender::{send_commands, watch_quotas};
+pub(crate) use sender::{send_commands, watch_delays};

@@ -7,10 +7,10 @@ use futures::{
     future::{OptionFuture, abortable},
     stream::FuturesUnordered,
 };
-use kairn_client::ClientError;
+use kairn_client::{ClientError, SubmitDelay};
 use kairn_http::Hop;
 use kairn_outbox::{Answers, Effect, OutboxState, RowDelay};
-use kairn_protocol::{Command, Outcome, SignedCommand};
+use kairn_protocol::{Command, Outcome, Refusal, SignedCommand};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Outbox;
@@ -20,7 +20,7 @@ use crate::{MemberError, context::Context};
 /// usually changed its role, or stopped.
 const RESEND_DELAY: Duration = Duration::from_millis(500);
 
-const PARAMETERS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const DELAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stops the outbox when its task ends or is aborted.
 struct StopGuard(Arc<Outbox>);
@@ -73,12 +73,18 @@ pub(crate) fn send_commands(
     }
 }
 
-/// Retries deferred rows once the operator has changed a quota, which the member's stream does not show. Each attempt
-/// would be a log entry, and a query is none.
-pub(crate) async fn watch_quotas(context: &Context) -> Result<(), MemberError> {
+/// Asks the network why commands wait, where the member's stream does not show it.
+pub(crate) async fn watch_delays(context: &Context) -> Result<(), MemberError> {
     let mut known_parameters = None;
     loop {
-        sleep(PARAMETERS_POLL_INTERVAL).await;
+        sleep(DELAY_POLL_INTERVAL).await;
+        if let Some(SubmitDelay::Refused(Refusal::OutOfOrder { .. })) =
+            context.client.get_submit_delay()
+        {
+            // If the ledger has lost an answered command, its stream never reaches this one.
+            context.role.check_requested.notify_one();
+        }
+        // An attempt with a deferred row would be a log entry, and a query for the quotas is none.
         if matches!(context.outbox.read(OutboxState::get_delay), Some(RowDelay::Deferred(_)))
             && let Ok(directory) = context.directory.refresh(&context.client).await
             && known_parameters.replace(directory.parameters().clone()).as_ref()

@@ -12,7 +12,7 @@ const MAX_BATCH_TRADES: u64 = 1000;
 /// The allowance needs over 13 s to reach this count.
 const BURST_COUNT: u64 = MAX_BATCH_TRADES / 2;
 const OBSERVATION_TIME: Duration = Duration::from_secs(2);
-const HELD_ACK: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+const HELD_ACK: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
 
 /// The seller's `trade`, with index 0, is in a batch whose funding waits for the seller.
 /// The seller's burst into the next batch makes the leader delay every trade group.
@@ -76,7 +76,7 @@ async fn delayed_conflicting_row_holds_its_trade_until_a_release() {
         assert_eq!(await_bounded(submission.wait_for_acks()).await.unwrap(), [HELD_ACK]);
         let acks = await_bounded(earlier.wait_for_acks()).await.unwrap();
         assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
-        buyer.execute_command(Command::Release { trade: *trade }, None).await.unwrap();
+        buyer.execute_command(create_release(*trade), None).await.unwrap();
         wait_for_batches(buyer, 1).await;
         wait_for_batches(buyer, 1).await;
         assert_buyer_books(buyer, 10 * (2 + BURST_COUNT + earlier_count), 0).await;
@@ -104,7 +104,7 @@ async fn delayed_row_holds_nothing_without_a_conflict_or_without_the_flag() {
         [(matching_row, true), (row_of_own_trade, true), (create_conflicting_row(), false)]
     {
         let delay = DelayFixture::start(AgreementLimit::Unlimited, BURST_COUNT).await;
-        delay.buyer.submit_trades_with_flag(&[row], Some(holds_conflicts)).await.unwrap();
+        submit_with_flag(&delay.buyer, &[row], holds_conflicts).await;
         delay.close_funding().await;
         assert_eq!(delay.buyer.get_outbox_status().trade_count, 1);
         assert_buyer_books(&delay.buyer, 20, BURST_COUNT).await;
@@ -170,8 +170,7 @@ async fn many_delayed_conflicts_keep_the_order_of_other_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue F358")]
-async fn lane_after_a_full_batch_reports_no_pending_quota() {
+async fn row_after_a_full_batch_reports_no_pending_quota() {
     let batch_interval_ms = 1_800_000;
     let limit_batch = |max_batch_trades| Parameters {
         max_batch_trades,
@@ -194,20 +193,16 @@ async fn lane_after_a_full_batch_reports_no_pending_quota() {
         sleep(OBSERVATION_TIME).await;
         operator.execute(&Command::SetParameters(limit_batch(1000))).await.unwrap();
     }
-    let reason = buyer.get_outbox_status().delay.unwrap().to_string();
-    assert!(!reason.contains("max_pending_trades"), "known issue F358: {reason}");
-}
-
-/// Returns whether a trade rolls although the buyer matches it while its funding is open.
-async fn check_matched_trade_rolls(burst_count: u64) -> bool {
-    let delay = DelayFixture::start(AgreementLimit::MatchedUnlimited, burst_count).await;
-    delay.buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
-    delay.close_funding().await
+    let reason = format!("{:?}", buyer.get_outbox_status().delay);
+    assert!(!reason.contains("Quota"), "{reason}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue F337")]
-async fn match_during_funding_settles_after_a_burst_into_the_next_batch() {
-    assert!(!check_matched_trade_rolls(5).await, "the trade rolled without a burst");
-    assert!(!check_matched_trade_rolls(BURST_COUNT).await, "known issue F337: the trade rolled");
+async fn match_does_not_wait_for_the_allowance_after_a_burst_into_the_collecting_batch() {
+    let delay = DelayFixture::start(AgreementLimit::MatchedUnlimited, BURST_COUNT).await;
+    let acks = tokio::time::timeout(OBSERVATION_TIME, submit_trades(&delay.buyer, 0..1)).await;
+    assert_eq!(acks, Ok(vec![TradeAck::Duplicate(delay.trade)]));
+    delay.close_funding().await;
+    await_bounded(delay.buyer.wait_for_batch(delay.trade.batch_id().next())).await.unwrap();
+    assert_buyer_books(&delay.buyer, 20, BURST_COUNT).await;
 }

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use kairn_api::NetworkConfig;
 use kairn_client::Client;
 use kairn_member::{
-    FundingPolicy, MemberError, MemberNode, NewTrade, NodeConfig, NodeOptions, Observer,
+    FundingPolicy, MemberError, MemberNode, NewRow, NewTrade, NodeConfig, NodeOptions, Observer,
+    Submission,
 };
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
@@ -65,26 +66,29 @@ pub async fn provision_network(mut connect: impl FnMut(&str) -> Client, first_cl
     operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
 }
 
-/// Reports the newest rules for the buyer and the seller, and waits until a batch has settled under them.
+/// Activates the newest rules, by way of rules 5, and waits until a batch has settled under them.
 pub async fn activate_newest_rules(mut connect: impl FnMut(&str) -> Client) {
-    let (operator, version) = (connect("operator"), RULES_VERSION);
+    let operator = connect("operator");
     let members = [BUYER, SELLER].map(|member| connect(&get_bic(member)));
-    await_bounded(async {
-        let first_batch = loop {
-            // Each of these commands is rejected until every replica has reported.
-            for member in &members {
-                drop(member.execute(&Command::ReportRules { version }).await);
+    let active_version = operator.get_network().await.unwrap().rules_version;
+    for version in 5.max(active_version + 1)..=RULES_VERSION {
+        let first_batch = await_bounded(async {
+            loop {
+                // Each of these commands is rejected until every replica has reported.
+                for member in members.iter().filter(|_| version == 5) {
+                    drop(member.execute(&Command::ReportRules { version }).await);
+                }
+                let first_batch =
+                    operator.get_status().await.unwrap().pipeline.collecting_batch().next();
+                if operator.execute(&Command::ActivateRules { version, first_batch }).await.is_ok()
+                {
+                    break first_batch;
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
-            let first_batch =
-                operator.get_status().await.unwrap().pipeline.collecting_batch().next();
-            if operator.execute(&Command::ActivateRules { version, first_batch }).await.is_ok() {
-                break first_batch;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        };
-        wait_for_settled_batch(&operator, first_batch).await;
-    })
-    .await
+        });
+        wait_for_settled_batch(&operator, first_batch.await).await;
+    }
 }
 
 pub async fn wait_for_settled_batch(client: &Client, batch_id: BatchId) {
@@ -98,10 +102,68 @@ pub async fn wait_for_settled_batch(client: &Client, batch_id: BatchId) {
 
 /// Submits `trades`, which have one date, without a node. Returns their acks.
 pub async fn submit_directly(client: &Client, trades: &[NewTrade]) -> Vec<TradeAck> {
-    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-    let command = Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows));
-    let Ok(Receipt::Trades(acks)) = client.execute(&command).await else { panic!("no acks") };
-    acks.iter().collect()
+    if !Rules::new(client.get_network().await.unwrap().rules_version)
+        .has(Capability::OrderedStreams)
+    {
+        let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
+        let command = Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows));
+        let Ok(Receipt::Trades(acks)) = client.execute(&command).await else { panic!("no acks") };
+        return acks.iter().collect();
+    }
+    let rows =
+        trades.iter().map(|it| Row::Terms(TermsRow::new(it.trade_id, it.terms, RequestVersion(1))));
+    let command =
+        Command::SubmitRows(RowGroup::pack(trades[0].trade_date, 0, Vec::from_iter(rows).iter()));
+    let Ok(Receipt::Rows(results)) = client.execute(&command).await else { panic!("no results") };
+    let acks = results.iter().map(|result| match result.unwrap() {
+        RowResult::Accepted { number, .. } => TradeAck::Accepted(number),
+        RowResult::Duplicate(number) => TradeAck::Duplicate(number),
+        RowResult::Rejected(rejection) => TradeAck::Rejected(rejection),
+        RowResult::Deferred(deferral) => panic!("{deferral}"),
+    });
+    acks.collect()
+}
+
+pub async fn submit_with_flag(
+    node: &MemberNode,
+    trades: &[NewTrade],
+    holds_conflicts: bool,
+) -> Submission {
+    let rows =
+        trades.iter().map(|it| NewRow { ignores_conflict: !holds_conflicts, ..(*it).into() });
+    node.submit_rows(rows.collect()).await.unwrap()
+}
+
+pub fn create_instruction(trade: TradeNumber, instruction: TradeInstruction) -> Command {
+    Command::InstructTrades(vec![(TradeReference::Number(trade), instruction)])
+}
+
+pub fn create_hold(trade: TradeNumber) -> Command {
+    create_instruction(trade, TradeInstruction::Hold)
+}
+
+/// Returns a release that accepts the terms of [`create_trades`].
+pub fn create_release(trade: TradeNumber) -> Command {
+    let terms =
+        create_trades(BUYER, 0..1)[0].terms.to_trade(BUYER, trade).compute_terms_digest(None);
+    create_instruction(trade, TradeInstruction::Release { accepted_terms: Some(terms) })
+}
+
+/// Signs a tagged `command` of the buyer, as one of its nodes would.
+pub fn sign_command(
+    client: &Client,
+    sequence: u64,
+    command: &Command,
+    fields: &CommandFields,
+) -> SignedCommand {
+    let payload = SignedCommand::encode_tagged_payload(command, fields);
+    SignedCommand::sign_payload(
+        client.network_id(),
+        Principal::Member(BUYER),
+        sequence,
+        payload,
+        client.key(),
+    )
 }
 
 pub struct Fixture {

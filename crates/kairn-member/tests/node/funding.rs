@@ -58,7 +58,7 @@ async fn holds_a_trade_until_the_back_office_has_its_own_record() {
     let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
     let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    buyer.execute_command(create_hold(trade), None).await.unwrap();
     submit_trades(&buyer, 2..4).await;
     wait_for_batches(&buyer, 2).await;
     assert_eq!(

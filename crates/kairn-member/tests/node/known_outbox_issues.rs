@@ -10,8 +10,8 @@ async fn instruction_that_repeats_a_trade_number_notifies_the_counterparty_once(
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let buyer = fixture.start_node(BUYER).await;
     let TradeAck::Accepted(trade) = submit_trades(&buyer, 0..1).await[0] else { panic!() };
-    let trades = vec![trade; limits::MAX_COMMAND_ITEMS];
-    let command = Command::Instruct { instruction: Instruction::Hold, trades };
+    let item = (TradeReference::Number(trade), TradeInstruction::Hold);
+    let command = Command::InstructTrades(vec![item; limits::MAX_COMMAND_ITEMS]);
     buyer.execute_command(command, None).await.unwrap();
     let seller = fixture.connect(&get_bic(SELLER));
     let end_index = seller.get_identity().await.unwrap().log_index;

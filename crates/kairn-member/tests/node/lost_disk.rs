@@ -39,7 +39,7 @@ async fn checkpoint_keeps_the_debits_holds_and_switch_and_older_statements_follo
     let policy = FundingPolicy { daily_cash_limit: Some(50), ..UNLIMITED_FUNDING };
     let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..4).await[0] else { panic!() };
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    buyer.execute_command(create_hold(trade), None).await.unwrap();
     wait_for_batches(&buyer, 2).await;
     buyer.set_funding_enabled(false).await.unwrap();
     for _ in 0..2 {

@@ -1,4 +1,4 @@
-//! The outbox while the ledger refuses some of its rows.
+//! The outbox while the ledger defers some of its rows.
 
 use std::time::Duration;
 
@@ -72,14 +72,14 @@ async fn rows_beyond_a_pair_quota_delay_no_other_counterparty_and_keep_their_ord
 }
 
 #[tokio::test(start_paused = true)]
-async fn row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejection() {
+async fn row_beside_a_deferred_one_is_not_accepted_after_its_rejection() {
     let (mut fixture, buyer) = start_at_pair_quota().await;
     let (operator, replayer) = (fixture.connect("operator"), fixture.connect(&get_bic(BUYER)));
     let create_suspension =
         |is_suspended| Command::SetSuspended { member: THIRD_MEMBER, is_suspended };
     operator.execute(&create_suspension(true)).await.unwrap();
     sleep(BATCH_INTERVAL).await;
-    let sequence = replayer.get_identity().await.unwrap().next_sequence;
+    let start_index = replayer.get_identity().await.unwrap().log_index;
     let trades = vec![create_trades(BUYER, 2000..2001)[0], create_third_member_trade(2001)];
     buyer.submit_trades(trades.clone()).await.unwrap();
     let repeat = buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
@@ -87,12 +87,21 @@ async fn row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejec
     assert_eq!(await_bounded(repeat.wait_for_acks()).await.unwrap(), [rejection]);
     operator.execute(&create_suspension(false)).await.unwrap();
     operator.execute(&Command::SetParameters(create_parameters())).await.unwrap();
-    // A gateway can send the refused group again, under whichever sequence it had.
-    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-    let group = Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows));
-    let signer = Principal::Member(BUYER);
-    let copy = SignedCommand::sign(replayer.network_id(), signer, sequence, &group, replayer.key());
-    assert!(matches!(replayer.submit(copy).await.unwrap(), Outcome::Rejected(_)));
+    // A gateway can send the group again.
+    let mut stream = replayer.subscribe(BUYER.into(), start_index);
+    let copy = loop {
+        let page = await_bounded(stream.next_page()).await.unwrap();
+        let group = decode_events(&page.frames).find_map(|event| match event.unwrap().1 {
+            Event::CommandRecorded(it) if it.command.is_trade_group() => Some(it.command),
+            _ => None,
+        });
+        if let Some(group) = group {
+            break group;
+        }
+    };
+    replayer.submit(copy).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert_eq!(list_pending(&buyer, THIRD_MEMBER).await, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -104,10 +113,10 @@ async fn repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_
         let operator = fixture.connect("operator");
         let mut trade = create_third_member_trade(2001);
         let group = [create_trades(BUYER, 2000..2001)[0], trade];
-        buyer.submit_trades_with_flag(&group, Some(true)).await.unwrap();
+        submit_with_flag(&buyer, &group, true).await;
         sleep(Duration::from_millis(delay_ms)).await;
         trade.terms.amount += amount_increment;
-        let repeat = buyer.submit_trades_with_flag(&[trade], Some(holds_conflicts)).await.unwrap();
+        let repeat = submit_with_flag(&buyer, &[trade], holds_conflicts).await;
         let acks = await_bounded(repeat.wait_for_acks()).await.unwrap();
         assert!(!matches!(acks[..], [TradeAck::Accepted(_)]), "{delay_ms} ms: {acks:?}");
         assert_eq!(buyer.list_queued_trades().await.unwrap(), group[..1]);
@@ -151,7 +160,7 @@ async fn conflicting_row_holds_its_trade_while_it_waits_behind_a_refusal() {
     let command = Command::SetParameters(create_parameters());
     fixture.connect("operator").execute(&command).await.unwrap();
     let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
-    assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+    assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::ConflictingTerms));
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,7 +194,7 @@ async fn conflicting_row_passes_the_rows_that_a_full_batch_refuses() {
     let mut conflict = create_trades(BUYER, 3..4);
     conflict[0].terms.amount += 1;
     let acks = buyer.submit_trades(conflict).await.unwrap().wait_for_acks().await.unwrap();
-    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::ConflictingTermsHeld)]);
+    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::ConflictingTerms)]);
     assert!(buyer.read_books(|books| books.list_calls().is_empty()).await);
     assert!(buyer.read_books(|books| books.settled_batch()).await < trade.batch_id());
     wait_for_batches(&buyer, 5).await;
@@ -245,7 +254,7 @@ async fn set_replica_disk_capacity(fixture: &mut Fixture, byte_count: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
+async fn conflicting_row_holds_its_trade_while_the_disks_are_nearly_full() {
     // With 600 earlier rows, the window is full and the two rows stay unsigned.
     for earlier_count in [1, 600] {
         let mut fixture = Fixture::start(5, create_parameters()).await;
@@ -258,14 +267,14 @@ async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
             (create_trades(BUYER, 0..2), create_trades(BUYER, 2..2 + earlier_count));
         known[0].terms.amount += 1;
         let new_submission = buyer.submit_trades(new.clone()).await.unwrap();
-        let submission = buyer.submit_trades(known).await.unwrap();
+        let submission = buyer.submit_trades(known.clone()).await.unwrap();
         wait_for_batches(&buyer, 5).await;
         assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
-        assert_eq!(buyer.list_queued_trades().await.unwrap(), new);
-        assert_buyer_books(&buyer, 10, 1).await;
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), [new, known].concat());
+        assert_buyer_books(&buyer, 0, 2).await;
         set_replica_disk_capacity(&mut fixture, 1 << 40).await;
         let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
-        let conflict = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+        let conflict = TradeAck::Rejected(TradeRejection::ConflictingTerms);
         assert_eq!(acks, [conflict, TradeAck::Duplicate(TradeNumber(trade.0 + 1))]);
         let acks = await_bounded(new_submission.wait_for_acks()).await.unwrap();
         assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
@@ -317,7 +326,7 @@ async fn conflicting_row_behind_a_full_batch_holds_its_trade() {
     wait_for_batches(&buyer, 3).await;
     assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
     let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
-    assert_eq!(acks[1], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+    assert_eq!(acks[1], TradeAck::Rejected(TradeRejection::ConflictingTerms));
     assert_buyer_books(&buyer, 10, 1).await;
 }
 
@@ -377,7 +386,7 @@ async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn more_refused_lanes_than_the_smallest_rate_window_delay_no_row_that_has_room() {
+async fn deferred_rows_for_many_counterparties_delay_no_row_that_has_room() {
     const LANE_COUNT: u16 = 600;
     let (mut fixture, buyer) = start_at_pair_quota().await;
     let operator = fixture.connect("operator");
@@ -401,20 +410,7 @@ async fn more_refused_lanes_than_the_smallest_rate_window_delay_no_row_that_has_
     let submission = buyer.submit_trades(trades).await.unwrap();
     wait_for_batches(&buyer, 3).await;
 
-    // Each of these rows is rejected, so it needs no room.
-    let mut submissions = Vec::new();
-    fixture.set_link_delays(BUYER, Some(Duration::from_millis(20)));
-    for index in 3000..3600 {
-        let mut trade = create_third_member_trade(index);
-        trade.terms.quantity = 0;
-        submissions.push(buyer.submit_trades(vec![trade]).await.unwrap());
-        sleep(Duration::from_millis(20)).await;
-    }
-    for rejected in submissions {
-        let acks = await_bounded(rejected.wait_for_acks()).await.unwrap();
-        assert!(matches!(acks[..], [TradeAck::Rejected(_)]), "{acks:?}");
-    }
-    // The newest lane stays at its pair quota.
+    // The seller stays at its pair quota.
     let refused = create_trades(BUYER, 4000..4001);
     buyer.submit_trades(refused.clone()).await.unwrap();
     wait_for_batches(&buyer, 3).await;

@@ -132,7 +132,7 @@ async fn match_does_not_wait_for_the_new_trades_in_its_outbox() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_order() {
+async fn only_rows_of_known_trades_move_ahead_and_a_restart_keeps_the_order_of_the_others() {
     let (mut fixture, buyer, seller) = start_with_small_batches().await;
     submit_trades(&seller, 0..4).await;
     fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
@@ -140,19 +140,21 @@ async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_orde
     let amend = |it: NewTrade| NewTrade { terms: TradeTerms { amount: 11, ..it.terms }, ..it };
     let new_trades = create_trades(BUYER, 4..30_000);
     let last_rows = [amend(first), first, second, amend(third), fourth, amend(fourth)];
+    let mut submissions = Vec::new();
     for rows in [new_trades.clone(), last_rows.to_vec(), vec![amend(second)]] {
-        buyer.submit_trades_with_flag(&rows, Some(false)).await.unwrap();
+        submissions.push(submit_with_flag(&buyer, &rows, false).await);
         sleep(3 * BATCH_INTERVAL).await;
     }
 
-    let queued = buyer.list_queued_trades().await.unwrap();
-    let match_index = queued.iter().position(|it| *it == second).unwrap();
-    assert!(match_index <= 2 * limits::MAX_GROUP_TRADES, "the match is row {match_index}");
-    let mut expected = new_trades;
-    expected.extend([amend(first), first, amend(third), fourth, amend(fourth), amend(second)]);
-    expected.drain(..expected.len() + 1 - queued.len());
-    expected.insert(match_index, second);
-    assert!(queued == expected, "another row has moved");
+    // Each of these rows adds no trade, so it has passed the others, but no variant of its own.
+    let expected = buyer.list_queued_trades().await.unwrap();
+    assert!(expected.len() > 20_000 && new_trades.ends_with(&expected), "another row has moved");
+    let acks = await_bounded(futures::future::join_all(
+        submissions.drain(1..).map(|it| it.wait_for_acks()),
+    ));
+    let acks = Vec::from_iter(acks.await.into_iter().flat_map(Result::unwrap));
+    let is_match = acks.iter().map(|ack| matches!(ack, TradeAck::Duplicate(_)));
+    assert_eq!(Vec::from_iter(is_match), [false, true, true, false, true, false, false]);
     fixture.cut_power(buyer);
     let buyer = fixture.start_node(BUYER).await;
     assert!(buyer.list_queued_trades().await.unwrap() == expected, "the restart moved a row");
