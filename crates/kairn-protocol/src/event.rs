@@ -168,9 +168,9 @@ pub struct EventBuffer {
 }
 
 impl EventBuffer {
-    /// Returns a buffer that gets no [`Event::TradeReceived`]. The record of a trade group then
-    /// stands for itself, followed by one such event for each accepted row. History derives those
-    /// when a stream is read.
+    /// Returns a buffer that gets no [`Event::TradeReceived`] and no [`Event::CounterpartySubmitted`].
+    /// The record of a trade group then stands for itself, followed by one such event for each accepted
+    /// row. History derives those when a stream is read.
     pub fn with_implicit_trades() -> Self {
         Self { has_implicit_trades: true, ..Self::default() }
     }

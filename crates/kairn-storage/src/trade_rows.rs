@@ -1,21 +1,54 @@
 //! The encoded rows of a signed trade group.
 
 use kairn_protocol::{
-    TradeRow, TradeTerms, count_encoded_bytes, decode_next, limits::MAX_TRADE_ID_BYTES,
+    AssetId, MatchDigest, MemberId, OptionalTerms, RequestVersion, Side, Terminated, TradeRow,
+    TradeTerms, count_encoded_bytes, decode_next, limits::MAX_TRADE_ID_BYTES,
 };
 
 use crate::{
     id_codec::IdBuffer,
-    packing::{write_truncated, write_varint},
+    packing::{read_bytes, read_varint, write_truncated, write_varint},
 };
 
-/// The index of the variant `Command::SubmitTrades`.
+/// The indexes of the variants `Command::SubmitTrades` and `Command::SubmitRows`.
 const SUBMIT_TRADES_TAG: u32 = 0;
+const SUBMIT_ROWS_TAG: u32 = 40;
+/// Starts a tagged payload.
+const TAGGED_MARKER: u8 = 0x7f;
+/// Starts a `Row::Match`.
+const MATCH_MARKER: u8 = 0xff;
+/// Bits of the byte that holds a row's side; see `kairn_protocol::RowGroup`.
+const SELL_FLAG: u8 = 1;
+const VERSION_FLAG: u8 = 1 << 1;
+const OPTIONAL_TERMS_FLAG: u8 = 1 << 4;
+/// The flags of a row that has a [`TermsRow::trailer`].
+pub(crate) const TRAILER_FLAGS: u8 = VERSION_FLAG | OPTIONAL_TERMS_FLAG;
+/// The flags of a row are below this.
+pub(crate) const FLAGS_BOUND: u8 = 1 << 6;
 
-/// Returns the trade date, the id prefix and the rows of a command's `payload`, if it is a trade group.
-pub(crate) fn parse_trade_group(mut payload: &[u8]) -> Option<(u16, &[u8], &[u8])> {
-    (decode_next::<u32>(&mut payload).ok()? == SUBMIT_TRADES_TAG).then_some(())?;
-    decode_next(&mut payload).ok()
+/// The slices are parts of a command's payload.
+#[derive(Clone, Copy)]
+pub(crate) struct EncodedGroup<'a> {
+    pub date: u16,
+    pub id_prefix: &'a [u8],
+    pub rows: &'a [u8],
+    /// Whether it is a `RowGroup` of rules 6, whose rows [`read_row`] reads. [`read_trade_row`] reads
+    /// those of a `TradeGroup`.
+    pub is_row_group: bool,
+}
+
+/// Returns the trade group in a command's `payload`, if it has one.
+pub(crate) fn parse_trade_group(payload: &[u8]) -> Option<EncodedGroup<'_>> {
+    let is_row_group = payload.first() == Some(&TAGGED_MARKER);
+    let input = &mut &payload[usize::from(is_row_group)..];
+    let expected_tag = if is_row_group { SUBMIT_ROWS_TAG } else { SUBMIT_TRADES_TAG };
+    (decode_next::<u32>(input).ok()? == expected_tag).then_some(())?;
+    let date = decode_next(input).ok()?;
+    if is_row_group {
+        decode_next::<(u32, RequestVersion)>(input).ok()?;
+    }
+    let (id_prefix, rows) = decode_next(input).ok()?;
+    Some(EncodedGroup { date, id_prefix, rows, is_row_group })
 }
 
 /// Also returns whether [`write_trade_row`] gives the same bytes. A member may pad its varints.
@@ -36,18 +69,121 @@ pub(crate) fn read_trade_row<'a>(input: &mut &'a [u8]) -> Option<(TradeRow<'a>, 
     Some((row, is_canonical))
 }
 
-/// Appends an encoded `TradeRow` whose id is `id[start..end]`.
+/// One row of a `RowGroup`.
+pub(crate) enum EncodedRow<'a> {
+    Terms(TermsRow<'a>),
+    /// `change` is the varint of the distance from the previous such row's number, in zigzag form.
+    Match {
+        change: u64,
+        digest: &'a [u8],
+        is_canonical: bool,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct TermsRow<'a> {
+    pub row: TradeRow<'a>,
+    /// Without the side.
+    pub flags: u8,
+    /// The bytes after the amount: the change of version, and then `optional_terms`.
+    pub trailer: &'a [u8],
+    /// An encoded `Terminated<OptionalTerms>`, or nothing.
+    pub optional_terms: &'a [u8],
+    /// Whether [`write_trade_row`], followed by `trailer`, gives the same bytes.
+    pub is_canonical: bool,
+}
+
+impl<'a> TermsRow<'a> {
+    #[inline(always)]
+    pub fn from_trade_row((row, is_canonical): (TradeRow<'a>, bool)) -> Self {
+        Self { row, flags: 0, trailer: &[], optional_terms: &[], is_canonical }
+    }
+}
+
+/// Reads a varint, and clears `is_canonical` if a shorter one has its value.
+#[inline(always)]
+fn read_checked_varint(input: &mut &[u8], is_canonical: &mut bool) -> Option<u64> {
+    let bytes = *input;
+    let value = read_varint(input)?;
+    let length = bytes.len() - input.len();
+    *is_canonical &= (length == 1) | (bytes[length - 1] != 0);
+    Some(value)
+}
+
+/// Reads a row of a `RowGroup` that the ledger has decoded.
+#[inline(always)]
+pub(crate) fn read_row<'a>(input: &mut &'a [u8]) -> Option<EncodedRow<'a>> {
+    if let Some(row) = TradeRow::decode_fast(input) {
+        return Some(EncodedRow::Terms(TermsRow::from_trade_row((row, true))));
+    }
+    if *input.first()? != MATCH_MARKER {
+        return read_flagged_row(input).map(EncodedRow::Terms);
+    }
+    let mut is_canonical = true;
+    *input = &input[1..];
+    let change = read_checked_varint(input, &mut is_canonical)?;
+    let digest = input.split_off(..size_of::<MatchDigest>())?;
+    Some(EncodedRow::Match { change, digest, is_canonical })
+}
+
+fn read_flagged_row<'a>(input: &mut &'a [u8]) -> Option<TermsRow<'a>> {
+    let mut is_canonical = *input.first()? < 0x80;
+    let (id_suffix, flags) = (read_bytes(input)?, *input.split_off_first()?);
+    (flags < FLAGS_BOUND).then_some(())?;
+    let mut read_value = || read_checked_varint(input, &mut is_canonical);
+    let terms = TradeTerms {
+        side: if flags & SELL_FLAG == 0 { Side::Buy } else { Side::Sell },
+        counterparty: MemberId(read_value()?.try_into().ok()?),
+        instrument: AssetId(read_value()?.try_into().ok()?),
+        quantity: read_value()?,
+        amount: read_value()?,
+    };
+    let trailer = *input;
+    if flags & VERSION_FLAG != 0 {
+        read_varint(input)?;
+    }
+    let optional_terms = *input;
+    if flags & OPTIONAL_TERMS_FLAG != 0 {
+        decode_next::<Terminated<OptionalTerms>>(input).ok()?;
+    }
+    let [trailer, optional_terms] =
+        [trailer, optional_terms].map(|it| &it[..it.len() - input.len()]);
+    let (row, flags) = (TradeRow { id_suffix, terms }, flags & !SELL_FLAG);
+    Some(TermsRow { row, flags, trailer, optional_terms, is_canonical })
+}
+
+/// Returns the `change` of an [`EncodedRow::Match`] of `number` that follows one of `previous_number`.
+#[inline]
+pub(crate) fn encode_change(previous_number: u64, number: u64) -> u64 {
+    let distance = number.wrapping_sub(previous_number) as i64;
+    (distance << 1 ^ distance >> 63) as u64
+}
+
+/// The inverse of [`encode_change`].
+#[inline]
+pub(crate) fn apply_change(previous_number: u64, change: u64) -> u64 {
+    previous_number.wrapping_add(change >> 1 ^ (change & 1).wrapping_neg())
+}
+
+#[inline]
+pub(crate) fn write_match_row(change: u64, digest: &[u8], output: &mut Vec<u8>) {
+    output.push(MATCH_MARKER);
+    write_varint(change, output);
+    output.extend_from_slice(digest);
+}
+
+/// Appends an encoded `TradeRow` whose id is `id[start..end]`, with `flags` beside its side.
 #[inline(always)]
 pub(crate) fn write_trade_row(
     id: &IdBuffer,
     [start, end]: [usize; 2],
-    terms: &TradeTerms,
+    (terms, flags): (&TradeTerms, u8),
     output: &mut Vec<u8>,
 ) -> Option<()> {
     let length = end.checked_sub(start)?;
     output.push(length as u8);
     write_truncated::<MAX_TRADE_ID_BYTES>(id[start..].first_chunk()?, length, output);
-    output.push(terms.side as u8);
+    output.push(terms.side as u8 | flags);
     write_varint(terms.counterparty.0.into(), output);
     write_values(terms, output);
     Some(())

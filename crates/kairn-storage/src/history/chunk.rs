@@ -1,12 +1,13 @@
 //! One batch's events in one immutable file: a header, blocks, and the block index.
 //!
-//! Only format 2 has [trade tables](super::table). A chunk without one is written in format 1.
+//! A chunk has the first format that can hold it: 2 with a [trade table](super::table), and 3 if a table
+//! has a group of rules 6.
 
 mod writer;
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -20,11 +21,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) use self::writer::ChunkWriter;
-use super::{page::HistoryPage, records::ChunkRecord, table::TableReader};
+use super::{
+    page::HistoryPage,
+    records::ChunkRecord,
+    table::{MAX_EARLIER_TABLES, ReceivedTrades, TableReader},
+};
 use crate::{Format, Result, StorageError, files::ImmutableFile};
 
 const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
-const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 2 };
+const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 3 };
 /// No LZ4 block expands by more.
 const MAX_COMPRESSION_RATIO: u64 = 255;
 const HASHED_PAGE_BYTES: usize = 16 << 20;
@@ -103,20 +108,26 @@ struct BlockIndex {
     streams: BTreeMap<StreamId, Vec<Block>>,
     /// Absent in format 1.
     tables: Vec<Table>,
+    /// Only the writer sets it. A table's directory tells a reader its format.
+    #[serde(skip)]
+    has_row_groups: bool,
 }
 
 impl BlockIndex {
     fn encode(&self) -> Vec<u8> {
-        match self.tables.is_empty() {
-            true => Format { version: 1, ..INDEX_FORMAT }.encode_value(&self.streams),
-            false => INDEX_FORMAT.encode_value(self),
+        match (self.tables.is_empty(), self.has_row_groups) {
+            (true, _) => Format { version: 1, ..INDEX_FORMAT }.encode_value(&self.streams),
+            (false, false) => Format { version: 2, ..INDEX_FORMAT }.encode_value(self),
+            (false, true) => INDEX_FORMAT.encode_value(self),
         }
     }
 
     fn decode(path: &Path, bytes: &[u8]) -> Result<Self> {
         match INDEX_FORMAT.match_version(bytes) {
-            INDEX_FORMAT => INDEX_FORMAT.decode_value(path, bytes),
-            format => Ok(Self { streams: format.decode_value(path, bytes)?, tables: Vec::new() }),
+            format @ Format { version: 1, .. } => {
+                Ok(Self { streams: format.decode_value(path, bytes)?, ..Self::default() })
+            }
+            format => format.decode_value(path, bytes),
         }
     }
 
@@ -127,9 +138,10 @@ impl BlockIndex {
         block.copied().filter(|block| block.last_index > after_index)
     }
 
-    fn find_table(&self, log_index: LogIndex) -> Option<Table> {
+    /// Returns a position in `tables`.
+    fn find_table(&self, log_index: LogIndex) -> Option<usize> {
         let position = self.tables.partition_point(|table| table.tiles.last_index < log_index);
-        self.tables.get(position).copied().filter(|table| table.after_index < log_index)
+        (self.tables.get(position)?.after_index < log_index).then_some(position)
     }
 
     fn list_blocks(&self) -> Vec<Block> {
@@ -216,7 +228,8 @@ impl Chunk {
         after_index: LogIndex,
         max_bytes: usize,
     ) -> Result<HistoryPage> {
-        let mut page = HistoryPage::begin_after(after_index);
+        let (mut page, mut received) =
+            (HistoryPage::begin_after(after_index), ReceivedTrades::new());
         while page.through_index < self.header.through_index {
             let block = self.blocks.read().find_block(stream, page.through_index);
             let Some(block) = block.filter(|it| it.last_index <= self.header.through_index) else {
@@ -224,7 +237,13 @@ impl Chunk {
             };
             let table = self.blocks.read().find_table(block.last_index);
             let is_complete = match table {
-                Some(table) => self.read_table(&table, stream, &block, &mut page, max_bytes)?,
+                Some(position) => self.read_table(
+                    (position, stream),
+                    &block,
+                    &mut received,
+                    &mut page,
+                    max_bytes,
+                )?,
                 None => page
                     .extend_from_frames(&self.read_block(&block)?, max_bytes)
                     .ok_or_else(|| self.build_block_error(&block))?,
@@ -326,15 +345,14 @@ impl Chunk {
             .map_err(|_| self.build_block_error(block))
     }
 
-    /// Extends `page`, and returns false if `max_bytes` ended it.
-    fn read_table(
+    /// Calls `read` with the trades of `stream` in the table at `position`. It returns `None` for
+    /// malformed input.
+    fn open_table<T>(
         &self,
-        table: &Table,
-        stream: StreamId,
-        residual: &Block,
-        page: &mut HistoryPage,
-        max_bytes: usize,
-    ) -> Result<bool> {
+        (position, stream): (usize, StreamId),
+        read: impl FnOnce(TableReader) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let table = self.blocks.read().tables[position];
         let directory = self.read_block(&table.directory)?;
         let reader = TableReader::new(&directory, stream)
             .ok_or_else(|| self.build_block_error(&table.directory))?;
@@ -343,8 +361,38 @@ impl Chunk {
             let offset = table.tiles.offset.saturating_add(range.start as u64);
             self.file.read_appending(offset, range.len(), &mut tiles)?;
         }
-        let is_complete = reader.extend_page(&tiles, &self.read_block(residual)?, page, max_bytes);
-        is_complete.ok_or_else(|| self.build_block_error(&table.tiles))
+        let result = reader.load_tiles(&tiles).map_or(Ok(None), read)?;
+        result.ok_or_else(|| self.build_block_error(&table.tiles))
+    }
+
+    /// Extends `page`, and returns false if `max_bytes` ended it. `received` is a cache for `stream`.
+    fn read_table(
+        &self,
+        (position, stream): (usize, StreamId),
+        residual: &Block,
+        received: &mut ReceivedTrades,
+        page: &mut HistoryPage,
+        max_bytes: usize,
+    ) -> Result<bool> {
+        let residual = self.read_block(residual)?;
+        received.retain(|earlier, _| earlier + MAX_EARLIER_TABLES >= position);
+        self.open_table((position, stream), |reader| {
+            let Some((table_count, events)) = reader.split_residual(&residual) else {
+                return Ok(None);
+            };
+            for earlier in (position + 1).saturating_sub(table_count)..position {
+                if let Entry::Vacant(entry) = received.entry(earlier) {
+                    entry.insert(
+                        self.open_table((earlier, stream), |it| Ok(it.decode_received_trades()))?,
+                    );
+                }
+            }
+            if table_count > 0 {
+                let Some(trades) = reader.decode_received_trades() else { return Ok(None) };
+                received.insert(position, trades);
+            }
+            Ok(reader.extend_page(events, received, page, max_bytes))
+        })
     }
 
     fn build_block_error(&self, block: &Block) -> StorageError {

@@ -1,30 +1,30 @@
 //! Recent events in memory, by stream.
 //!
 //! An accepted trade is kept once, as a row of the submitter's recorded group. The receiver's stream
-//! has a reference to it, from which a read builds the `TradeReceived` event.
+//! has a reference to it, from which a read builds the `TradeReceived` or `CounterpartySubmitted` event.
 
 use std::ops::Range;
 
 use kairn_protocol::{
-    BatchId, EventBuffer, LogIndex, MemberId, StreamId, TradeRow,
+    BatchId, EventBuffer, LogIndex, MemberId, StreamId, TradeNumber, TradeRow,
     limits::{MAX_MEMBERS, MAX_TRADE_ID_BYTES},
     prefetch_line,
 };
 
 use super::{
-    group::{GroupRow, Origin, RecordedGroup, write_received_frame},
+    group::{AcceptedRow, GroupResults, Notice, Origin, RecordedGroup, write_received_frame},
     page::{HistoryPage, PageWriter, write_frame},
 };
 use crate::{
     packing::{get_offset, write_truncated},
-    trade_rows::{read_trade_row, write_values},
+    trade_rows::{EncodedRow, TermsRow, read_row, read_trade_row, write_values},
 };
 
 const _: () = assert!(MAX_MEMBERS <= 1 << 14, "a member's id has at most two bytes");
 /// A read loads the row of the trade that is this many ahead.
 const PREFETCH_TRADES: usize = 8;
 
-/// The accepted rows of one recorded group.
+/// The accepted rows of one recorded group. A `RowGroup` may have none.
 pub(super) struct Group {
     pub log_index: LogIndex,
     pub first_number: u64,
@@ -32,11 +32,19 @@ pub(super) struct Group {
     pub ordinals: Range<u32>,
     pub submitter: MemberId,
     pub date: u16,
-    /// Whether every row is accepted and canonical.
+    pub is_row_group: bool,
+    /// Whether it is a `TradeGroup` of which every row is accepted and canonical.
     pub is_regular: bool,
     /// Both are offsets in the `bytes` of the submitter's stream.
     event: Range<u32>,
     id_prefix: Range<u32>,
+}
+
+impl Group {
+    #[inline(always)]
+    fn get_number(&self, ordinal: u32) -> u64 {
+        self.first_number + u64::from(ordinal - self.ordinals.start)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -58,9 +66,33 @@ pub(super) struct StoredEvent<'a> {
 #[derive(Clone, Copy)]
 struct ReceivedTrade {
     ordinal: u32,
-    group_index: u32,
+    /// The index of its group, shifted left by one. The low bit is set if the trade was unmatched.
+    group_and_flag: u32,
     /// In the `bytes` of the submitter's stream.
     row_offset: u32,
+}
+
+/// An accepted row in a span.
+#[derive(Clone, Copy)]
+pub(super) struct RowReference<'a> {
+    pub submitter: MemberId,
+    is_in_row_group: bool,
+    pub id_prefix: &'a [u8],
+    /// The submitter's stream from the row on.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> RowReference<'a> {
+    #[inline(always)]
+    pub fn read_row(&self) -> TermsRow<'a> {
+        let input = &mut { self.bytes };
+        let row = match self.is_in_row_group {
+            true => read_row(input),
+            false => read_trade_row(input).map(TermsRow::from_trade_row).map(EncodedRow::Terms),
+        };
+        let Some(EncodedRow::Terms(row)) = row else { panic!("an appended row has changed") };
+        row
+    }
 }
 
 #[derive(Default)]
@@ -98,6 +130,8 @@ pub(super) struct Span {
     streams: Vec<StreamBuffer>,
     /// In log order.
     pub groups: Vec<Group>,
+    /// The first number and the first ordinal of each sequence of trades with consecutive numbers.
+    number_runs: Vec<(u64, u32)>,
     /// The memory of its contents.
     pub byte_count: usize,
     /// Set if this is the last span of that batch's chunk.
@@ -185,31 +219,36 @@ impl Span {
 
     fn add_group(&mut self, log_index: LogIndex, group: &RecordedGroup, event: Range<u32>) {
         let (first_ordinal, group_index) = (self.count_trades(), self.groups.len() as u32);
-        let (mut ordinal, mut is_regular) = (first_ordinal, true);
-        group.visit_rows(|GroupRow { row, range, is_accepted, is_canonical }| {
-            is_regular &= is_accepted & is_canonical;
-            if !is_accepted {
-                return;
-            }
+        let (mut ordinal, TradeNumber(first_number)) = (first_ordinal, group.get_first_number());
+        let is_regular = group.visit_accepted_rows(|AcceptedRow { row, offset, notice }| {
             assert!(
                 group.id_prefix.len() + row.id_suffix.len() <= MAX_TRADE_ID_BYTES
                     && row.terms.counterparty.to_index() < MAX_MEMBERS,
                 "an accepted row of log index {log_index} has an invalid id or counterparty"
             );
             let received = &mut self.get_buffer_mut(row.terms.counterparty.into()).received;
-            let row_offset = event.start + range.start as u32;
+            let row_offset = event.start + offset as u32;
+            let group_and_flag =
+                group_index << 1 | u32::from(notice.is_some_and(|it| it.is_unmatched));
             reserve_items(received, 1);
             prefetch_line(received, size_of_val(&received[..]) + 64);
-            received.push(ReceivedTrade { ordinal, group_index, row_offset });
+            received.push(ReceivedTrade { ordinal, group_and_flag, row_offset });
             ordinal += 1;
         });
+        let last_run = self.number_runs.last();
+        let next_number = last_run.map(|(number, start)| number + u64::from(first_ordinal - start));
+        if ordinal > first_ordinal && next_number != Some(first_number) {
+            assert!(next_number < Some(first_number), "trade number {first_number} is repeated");
+            self.number_runs.push((first_number, first_ordinal));
+        }
         let prefix_start = event.start + get_offset(group.event, group.id_prefix) as u32;
         self.groups.push(Group {
             log_index,
-            first_number: group.acks.first_number.0,
+            first_number,
             ordinals: first_ordinal..ordinal,
             submitter: group.submitter,
             date: group.date,
+            is_row_group: matches!(group.results, GroupResults::Rows(_)),
             is_regular,
             event,
             id_prefix: prefix_start..prefix_start + group.id_prefix.len() as u32,
@@ -235,6 +274,39 @@ impl Span {
             .expect("the event was parsed when it was appended")
     }
 
+    #[inline(always)]
+    fn locate_row(&self, trade: &ReceivedTrade) -> (&Group, RowReference<'_>) {
+        let group = &self.groups[trade.group_and_flag as usize / 2];
+        let reference = RowReference {
+            submitter: group.submitter,
+            is_in_row_group: group.is_row_group,
+            id_prefix: self.get_id_prefix(group),
+            bytes: &self.get_submitter_bytes(group)[trade.row_offset as usize..],
+        };
+        (group, reference)
+    }
+
+    /// Returns whether the span has a trade whose number is at most `number`.
+    #[inline]
+    pub(super) fn starts_before(&self, number: TradeNumber) -> bool {
+        self.number_runs.first().is_some_and(|(first_number, _)| *first_number <= number.0)
+    }
+
+    /// Returns the trade `number`, if another member submitted it to `receiver` in this span.
+    #[inline]
+    pub(super) fn find_received_trade(
+        &self,
+        receiver: MemberId,
+        TradeNumber(number): TradeNumber,
+    ) -> Option<RowReference<'_>> {
+        let (first_number, first_ordinal) = self.number_runs.iter().rfind(|it| it.0 <= number)?;
+        let ordinal = first_ordinal.checked_add((number - first_number).try_into().ok()?)?;
+        let received = &self.streams.get(StreamId::from(receiver).to_index())?.received;
+        let index = received.binary_search_by_key(&ordinal, |trade| trade.ordinal).ok()?;
+        let (group, reference) = self.locate_row(&received[index]);
+        (group.get_number(ordinal) == number).then_some(reference)
+    }
+
     /// Returns the events of `stream` after `after_index`, without the derived ones.
     pub(super) fn iter_events(
         &self,
@@ -257,24 +329,41 @@ impl Span {
         })
     }
 
-    /// Appends the `TradeReceived` frame of the row at the start of `bytes`.
+    /// Appends the receiver's frame of `trade`.
     #[inline(always)]
-    fn write_trade(&self, group: &Group, ordinal: u32, mut bytes: &[u8], output: &mut Vec<u8>) {
-        let Group { log_index, date, submitter, .. } = *group;
-        let number = group.first_number + u64::from(ordinal - group.ordinals.start);
-        let origin = |submitter_side| Origin { log_index, number, date, submitter, submitter_side };
+    fn write_trade(&self, trade: &ReceivedTrade, output: &mut Vec<u8>) {
+        let (group, reference) = self.locate_row(trade);
+        let Group { log_index, date, submitter, is_row_group: is_notice, .. } = *group;
+        let number = group.get_number(trade.ordinal);
+        let origin = |submitter_side| Origin {
+            log_index,
+            number,
+            date,
+            submitter,
+            submitter_side,
+            is_notice,
+        };
         let write_id = |id_suffix: &[u8], output: &mut Vec<u8>| {
-            output.extend_from_slice(self.get_id_prefix(group));
+            output.extend_from_slice(reference.id_prefix);
             output.extend_from_slice(id_suffix);
         };
-        let row_bytes = bytes;
+        let write_notice = |optional_terms, output: &mut Vec<u8>| {
+            if is_notice {
+                let is_unmatched = trade.group_and_flag & 1 == 1;
+                Notice { is_unmatched, optional_terms }.write_fields(output);
+            }
+        };
+        let (row_bytes, mut bytes) = (reference.bytes, reference.bytes);
         if let Some(TradeRow { id_suffix, terms }) = TradeRow::decode_fast(&mut bytes) {
             // Such a row has the shortest varints, so its values are copied. A member's id takes
             // one or two bytes, and a signature follows the rows.
             let start = id_suffix.len() + 3 + usize::from(terms.counterparty.0 >= 0x80);
             let length = row_bytes.len() - bytes.len() - start;
             let values = row_bytes[start..].first_chunk::<16>().expect("a signature is longer");
-            let copy_values = |output: &mut Vec<u8>| write_truncated(values, length, output);
+            let copy_values = |output: &mut Vec<u8>| {
+                write_truncated(values, length, output);
+                write_notice(&[], output);
+            };
             write_received_frame(
                 origin(terms.side),
                 |it| write_id(id_suffix, it),
@@ -282,9 +371,12 @@ impl Span {
                 output,
             );
         } else {
-            let (TradeRow { id_suffix, terms }, _) =
-                read_trade_row(&mut bytes).expect("the row was read when it was appended");
-            let encode_values = |output: &mut Vec<u8>| write_values(&terms, output);
+            let TermsRow { row: TradeRow { id_suffix, terms }, optional_terms, .. } =
+                reference.read_row();
+            let encode_values = |output: &mut Vec<u8>| {
+                write_values(&terms, output);
+                write_notice(optional_terms, output);
+            };
             write_received_frame(
                 origin(terms.side),
                 |it| write_id(id_suffix, it),
@@ -301,17 +393,12 @@ impl Span {
         end_ordinal: u32,
         writer: &mut PageWriter,
     ) -> Option<()> {
-        let locate_row = |trade: &ReceivedTrade| {
-            let group = &self.groups[trade.group_index as usize];
-            (group, &self.get_submitter_bytes(group)[trade.row_offset as usize..])
-        };
         while let Some(trade) = trades.first().filter(|trade| trade.ordinal < end_ordinal) {
-            if let Some((group, bytes)) = trades.get(PREFETCH_TRADES).map(locate_row) {
-                [0, 32].into_iter().for_each(|offset| prefetch_line(bytes, offset));
-                prefetch_line(self.get_id_prefix(group), 0);
+            if let Some((_, row)) = trades.get(PREFETCH_TRADES).map(|it| self.locate_row(it)) {
+                [0, 32].into_iter().for_each(|offset| prefetch_line(row.bytes, offset));
+                prefetch_line(row.id_prefix, 0);
             }
-            let (group, bytes) = locate_row(trade);
-            self.write_trade(group, trade.ordinal, bytes, writer.begin_frame(group.log_index)?);
+            self.write_trade(trade, writer.begin_frame(self.locate_row(trade).0.log_index)?);
             *trades = &trades[1..];
         }
         Some(())
@@ -326,8 +413,7 @@ impl Span {
     ) -> bool {
         let after_index = page.through_index;
         let trades = self.streams.get(stream.to_index()).map_or(&[][..], |it| &it.received);
-        let is_earlier =
-            |it: &ReceivedTrade| self.groups[it.group_index as usize].log_index <= after_index;
+        let is_earlier = |it: &ReceivedTrade| self.locate_row(it).0.log_index <= after_index;
         let mut trades = &trades[trades.partition_point(is_earlier)..];
         let mut writer = PageWriter::new(page, max_bytes);
         writer.reserve_trades(trades.len());

@@ -43,8 +43,8 @@ fn iter_groups(record: &[u8], mut entry: &[u8]) -> impl Iterator<Item = Range<us
         let (.., payload): (Principal, u64, &[u8]) = decode_next(&mut entry).ok()?;
         entry.split_off(..size_of::<Signature>()).map(|_| payload)
     });
-    let groups = payloads.filter_map(parse_trade_group);
-    groups.map(|(.., rows)| get_offset(record, rows)..get_offset(record, rows) + rows.len())
+    let groups = payloads.filter_map(parse_trade_group).filter(|group| !group.is_row_group);
+    groups.map(|it| get_offset(record, it.rows)..get_offset(record, it.rows) + it.rows.len())
 }
 
 /// Returns the first 16 bytes of `input`, and the length of the four varints that they start with.

@@ -202,7 +202,7 @@ impl CurrentSettlement {
                 let hasher = &mut self.members[party.to_index()].trade_hasher;
                 hasher.add_trade(number, trade_date, &row.trade_id, &trade.to_terms(party));
             }
-            if !self.options.skips_trade_events {
+            if !self.options.skips_trade_events && !events.has_implicit_trades() {
                 let (trade_id, terms) = (row.trade_id, trade.to_terms(receiver));
                 let optional_terms = row.optional_terms.as_deref().cloned().unwrap_or_default();
                 let notice = SubmissionNotice {

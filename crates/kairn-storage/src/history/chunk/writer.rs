@@ -1,6 +1,6 @@
 //! Writes the chunk of the batch that settles next.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, LogIndex, StreamId};
@@ -15,7 +15,7 @@ use crate::{
         page::HistoryPage,
         records::ChunkRecord,
         span::Span,
-        table::{pack_trades, write_residual},
+        table::{MAX_EARLIER_TABLES, ResidualWriter, has_row_groups, pack_trades},
     },
 };
 
@@ -43,6 +43,8 @@ pub(in crate::history) struct ChunkWriter {
     header: ChunkHeader,
     blocks: Arc<RwLock<BlockIndex>>,
     compression_buffer: Vec<u8>,
+    /// The spans with trades of the last tables of format 3, newest first.
+    earlier_tables: VecDeque<Vec<Arc<Span>>>,
 }
 
 impl ChunkWriter {
@@ -55,7 +57,8 @@ impl ChunkWriter {
             ChunkHeader { after_index, through_index: after_index, ..ChunkHeader::default() };
         let mut file = TemporaryFile::create(environment, directory)?;
         file.append(&header.encode())?;
-        Ok(Self { file, header, blocks: Arc::default(), compression_buffer: Vec::new() })
+        let (blocks, compression_buffer, earlier_tables) = Default::default();
+        Ok(Self { file, header, blocks, compression_buffer, earlier_tables })
     }
 
     /// `spans` are consecutive, and continue the chunk.
@@ -69,11 +72,20 @@ impl ChunkWriter {
             let directory = self.compress_block(&directory, through_index)?;
             let tiles = append_block(&mut self.file, &tiles, tiles.len(), through_index)?;
             self.blocks.write().tables.push(Table { after_index, directory, tiles });
+            let mut tables = std::mem::take(&mut self.earlier_tables);
+            let mut writer = ResidualWriter::new(spans, tables.iter().map(Vec::as_slice));
             let mut residual = Vec::new();
             for stream in streams {
-                if write_residual(spans, stream, &mut residual) {
+                if writer.write_residual(stream, &mut residual) {
                     self.append_stream_block(stream, &residual, through_index)?;
                 }
+            }
+            if has_row_groups(spans) {
+                self.blocks.write().has_row_groups = true;
+                tables.truncate(MAX_EARLIER_TABLES - 1);
+                tables
+                    .push_front(spans.iter().filter(|it| it.count_trades() > 0).cloned().collect());
+                self.earlier_tables = tables;
             }
         } else {
             streams.into_iter().try_for_each(|stream| self.append_frames(spans, stream))?;
@@ -82,7 +94,7 @@ impl ChunkWriter {
         Ok(())
     }
 
-    /// Writes the frames of `stream` as plain blocks, for spans without trades to pack.
+    /// Writes the frames of `stream` as plain blocks, for spans without a table.
     fn append_frames(&mut self, spans: &[Arc<Span>], stream: StreamId) -> Result<()> {
         let mut page = HistoryPage::begin_after(spans[0].after_index);
         for span in spans {

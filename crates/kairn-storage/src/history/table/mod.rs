@@ -1,7 +1,7 @@
 //! Trade tables, which store each accepted trade of some consecutive spans once.
 //!
 //! The streams hold a trade twice: as a row of the submitter's signed group, and as the receiver's
-//! `TradeReceived`. A table replaces both, and each stream keeps a *residual* of its other bytes.
+//! event. A table replaces both, and each stream keeps a *residual* of its other bytes.
 //!
 //! The members are divided into *bands* of consecutive ids and similar volume. A *tile* holds the
 //! trades that one band submitted to another, so a member's trades are in one row and one column of
@@ -11,17 +11,44 @@ mod pack;
 mod read;
 mod residual;
 mod row_format;
+mod row_group;
 #[cfg(test)]
 mod tests;
+
+use std::sync::Arc;
 
 use kairn_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
 use self::row_format::RowFormat;
-pub(super) use self::{pack::pack_trades, read::TableReader, residual::write_residual};
+pub(super) use self::{
+    pack::pack_trades,
+    read::{ReceivedTrades, TableReader},
+    residual::ResidualWriter,
+};
+use super::span::Span;
 use crate::packing::count_bits;
 
 const CHECKSUM_BYTES: usize = 8;
+/// A residual refers to the trades of at most this many tables before its own. At a million trades a
+/// second they cover 250 ms, after which a node matches by number; see `journal/storage-format-3.md`.
+pub(super) const MAX_EARLIER_TABLES: usize = 4;
+/// A row's date and the index of its ending together have at most this many bits.
+const MAX_VARIANT_BITS: u32 = 16;
+
+/// Returns whether the table of `spans` has format 3.
+pub(super) fn has_row_groups(spans: &[Arc<Span>]) -> bool {
+    spans.iter().any(|span| span.groups.iter().any(|group| group.is_row_group))
+}
+
+/// In format 3, one such list for each submitter's band follows the [`Directory`]. It has the distinct
+/// *endings* of the receivers' events: the bytes after the amount. Only a `TradeReceived` has none.
+type Endings<'a> = Vec<&'a [u8]>;
+
+/// Returns the width of an index into `ending_count` endings.
+fn count_ending_bits(ending_count: usize) -> u32 {
+    count_bits(ending_count.saturating_sub(1) as u64)
+}
 
 #[derive(Serialize, Deserialize)]
 struct Directory<'a> {

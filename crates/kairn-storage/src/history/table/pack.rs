@@ -1,20 +1,20 @@
 //! Writes the trades of some spans as tiles and their directory.
 //!
 //! A tile holds its number of rows, their keys, their bodies and a checksum. A *key* is a row's head,
-//! then its date, its receiver and its submitter. Keys have one width, so a reader scans them quickly.
+//! then its date, its ending, its receiver and its submitter. Keys have one width, so a reader scans them quickly.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{MemberId, encode, prefetch_line};
+use kairn_protocol::{MemberId, encode, encode_into, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Directory, Run, get_member_bits,
+    Directory, MAX_VARIANT_BITS, Run, count_ending_bits, get_member_bits, has_row_groups,
     row_format::{MAX_BODY_BYTES, Row, RowEncoder, RowStatistics},
 };
 use crate::{
     history::{
-        group::GroupRow,
+        group::{AcceptedRow, Notice},
         span::{Group, Span},
     },
     packing::{BitWriter, WRITER_SLACK_BYTES, count_bits, write_varint},
@@ -37,10 +37,8 @@ struct TableGroup<'a> {
 fn list_groups(spans: &[Arc<Span>]) -> Vec<TableGroup<'_>> {
     let (mut groups, mut trade_count) = (Vec::new(), 0);
     for span in spans {
-        groups.extend(span.groups.iter().map(|group| TableGroup {
-            span,
-            group,
-            first_ordinal: trade_count + group.ordinals.start,
+        groups.extend(span.groups.iter().filter(|group| !group.ordinals.is_empty()).map(|group| {
+            TableGroup { span, group, first_ordinal: trade_count + group.ordinals.start }
         }));
         trade_count += span.count_trades();
     }
@@ -94,7 +92,8 @@ fn divide_into_bands(spans: &[Arc<Span>], member_count: usize) -> Vec<u16> {
     bounds
 }
 
-/// Returns the encoded directory and the tiles, or `None` if `spans` have no trade.
+/// Returns the encoded directory and the tiles, or `None` if `spans` have no trade, or if the
+/// trades of one band have too many different optional terms.
 pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, Vec<u8>)> {
     let groups = list_groups(spans);
     let dates = groups.iter().map(|it| it.group.date);
@@ -111,6 +110,7 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         min_date,
         date_bits: count_bits((max_date - min_date).into()),
         tiles: vec![Tile::default(); band_count],
+        endings: Vec::new(),
         key_buffer: Vec::new(),
         body_buffer: Vec::new(),
         output: Vec::with_capacity(spans.iter().map(|span| span.byte_count).sum::<usize>() / 2),
@@ -121,9 +121,9 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         groups_by_band[usize::from(packer.bands[group.group.submitter.to_index()])].push(*group);
     }
     // One band at a time, so that its rows stay in the processor's cache.
-    let encoders: Vec<_> =
-        groups_by_band.iter().enumerate().map(|(band, it)| packer.pack_band(band, it)).collect();
-    let Packer { band_bounds, prefixes, date_bits, output, tile_offsets, .. } = packer;
+    let encoders = groups_by_band.iter().enumerate().map(|(band, it)| packer.pack_band(band, it));
+    let encoders = encoders.collect::<Option<Vec<_>>>()?;
+    let Packer { band_bounds, prefixes, date_bits, endings, output, tile_offsets, .. } = packer;
     let directory = Directory {
         runs: collect_runs(&groups),
         band_bounds,
@@ -134,14 +134,47 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         min_date,
         date_bits: date_bits as u8,
     };
-    Some((encode(&directory), output))
+    let mut directory = encode(&directory);
+    if has_row_groups(spans) {
+        encode_into(&endings, &mut directory);
+    }
+    Some((directory, output))
 }
 
 #[derive(Clone, Default)]
 struct Tile<'a> {
-    /// Each with its submitter's offset in the band, and its date's offset.
-    rows: Vec<(Row<'a>, u16, u16)>,
+    /// Each with its submitter's offset in the band, and its date's offset below its ending's index.
+    rows: Vec<(Row<'a>, u16, u32)>,
     last_ordinal: u32,
+}
+
+#[derive(Default)]
+struct EndingTable<'a> {
+    endings: Vec<Vec<u8>>,
+    indexes: BTreeMap<Option<Notice<'a>>, u32>,
+    /// The last result for a notice without optional terms, by `is_unmatched`, or for no notice.
+    plain_indexes: [Option<u32>; 3],
+}
+
+impl<'a> EndingTable<'a> {
+    #[inline(always)]
+    fn get_or_insert_index(&mut self, notice: Option<Notice<'a>>) -> u32 {
+        if notice.is_some_and(|it| !it.optional_terms.is_empty()) {
+            return self.search_index(notice);
+        }
+        let position = notice.map_or(2, |it| usize::from(it.is_unmatched));
+        let index = self.plain_indexes[position].unwrap_or_else(|| self.search_index(notice));
+        *self.plain_indexes[position].insert(index)
+    }
+
+    fn search_index(&mut self, notice: Option<Notice<'a>>) -> u32 {
+        *self.indexes.entry(notice).or_insert_with(|| {
+            let mut ending = Vec::new();
+            notice.inspect(|notice| notice.write_fields(&mut ending));
+            self.endings.push(ending);
+            self.endings.len() as u32 - 1
+        })
+    }
 }
 
 struct Packer<'a> {
@@ -151,6 +184,8 @@ struct Packer<'a> {
     prefixes: Vec<&'a [u8]>,
     min_date: u16,
     date_bits: u32,
+    /// The [`super::Endings`] of each band so far.
+    endings: Vec<Vec<Vec<u8>>>,
     /// Those of the current submitter's band, by the receiver's band.
     tiles: Vec<Tile<'a>>,
     key_buffer: Vec<u8>,
@@ -161,8 +196,9 @@ struct Packer<'a> {
 
 impl<'a> Packer<'a> {
     /// Appends the tiles of `groups`, which are all that `band` submitted.
-    fn pack_band(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowEncoder {
+    fn pack_band(&mut self, band: usize, groups: &[TableGroup<'a>]) -> Option<RowEncoder> {
         let encoder = RowEncoder::new(&self.distribute_rows(band, groups));
+        (self.count_variant_bits(band) <= MAX_VARIANT_BITS).then_some(())?;
         for receiver_band in 0..self.tiles.len() {
             if !self.tiles[receiver_band].rows.is_empty() {
                 self.write_tile(&encoder, [band, receiver_band]);
@@ -170,11 +206,15 @@ impl<'a> Packer<'a> {
             let end = u32::try_from(self.output.len()).expect("a table has less than 4 GiB");
             self.tile_offsets.push(end.to_le_bytes());
         }
-        encoder
+        Some(encoder)
+    }
+
+    fn count_variant_bits(&self, band: usize) -> u32 {
+        self.date_bits + count_ending_bits(self.endings[band].len())
     }
 
     fn distribute_rows(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowStatistics {
-        let mut statistics = RowStatistics::default();
+        let (mut statistics, mut endings) = (RowStatistics::default(), EndingTable::default());
         for &TableGroup { span, group, first_ordinal } in groups {
             let recorded = span.parse_group(group);
             // The part of the group's prefix that each of its rows must store.
@@ -182,40 +222,42 @@ impl<'a> Packer<'a> {
             let (submitter, date) =
                 (group.submitter.0 - self.band_bounds[band], group.date - self.min_date);
             let mut ordinal = first_ordinal;
-            recorded.visit_rows(|GroupRow { row, is_accepted, .. }| {
+            recorded.visit_accepted_rows(|AcceptedRow { row, notice, .. }| {
                 prefetch_line(row.id_suffix, PREFETCH_BYTES);
-                if is_accepted {
-                    let receiver_band = self.bands[row.terms.counterparty.to_index()];
-                    let tile = &mut self.tiles[usize::from(receiver_band)];
-                    let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
-                    let row = Row::new(gap.into(), [infix, row.id_suffix], &row.terms);
-                    statistics.add_row(&row);
-                    tile.rows.push((row, submitter, date));
-                    ordinal += 1;
-                }
+                let receiver_band = self.bands[row.terms.counterparty.to_index()];
+                let tile = &mut self.tiles[usize::from(receiver_band)];
+                let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
+                let row = Row::new(gap.into(), [infix, row.id_suffix], &row.terms);
+                statistics.add_row(&row);
+                let variant =
+                    endings.get_or_insert_index(notice) << self.date_bits | u32::from(date);
+                tile.rows.push((row, submitter, variant));
+                ordinal += 1;
             });
         }
+        self.endings.push(endings.endings);
         statistics
     }
 
     /// `bands` are the submitter's and the receiver's.
     fn write_tile(&mut self, encoder: &RowEncoder, bands: [usize; 2]) {
+        let variant_bits = self.count_variant_bits(bands[0]);
         let Self { band_bounds, key_buffer, body_buffer, output, .. } = self;
         let Tile { rows, last_ordinal } = &mut self.tiles[bands[1]];
         let [submitter_bits, receiver_bits] = bands.map(|it| get_member_bits(band_bounds, it));
         let date_shift = encoder.get_format().get_head_bits();
-        let receiver_shift = date_shift + self.date_bits;
+        let receiver_shift = date_shift + variant_bits;
         let submitter_shift = receiver_shift + receiver_bits;
         let (key_bits, first_receiver) = (submitter_shift + submitter_bits, band_bounds[bands[1]]);
         for (buffer, row_bytes) in [(&mut *key_buffer, 8), (&mut *body_buffer, MAX_BODY_BYTES)] {
             buffer.resize(buffer.len().max(rows.len() * row_bytes + WRITER_SLACK_BYTES), 0);
         }
         let (mut keys, mut bodies) = (BitWriter::new(key_buffer), BitWriter::new(body_buffer));
-        for (row, submitter, date) in rows.iter() {
+        for (row, submitter, variant) in rows.iter() {
             let head = encoder.write_body(row, &mut bodies);
             let key = u64::from(*submitter).wrapping_shl(submitter_shift)
                 | u64::from(row.counterparty.0 - first_receiver).wrapping_shl(receiver_shift)
-                | u64::from(*date).wrapping_shl(date_shift);
+                | u64::from(*variant).wrapping_shl(date_shift);
             keys.write_word(key | head, key_bits);
         }
         let start = output.len();

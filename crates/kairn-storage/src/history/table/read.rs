@@ -1,14 +1,19 @@
 //! Rebuilds one stream's frames from its residual and its tiles. `None` means malformed input.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use kairn_protocol::{
-    LogIndex, MemberId, StreamId, TradeTerms, decode,
+    LogIndex, MemberId, StreamId, TradeNumber, TradeTerms, decode, decode_next,
     limits::{MAX_MEMBERS, MAX_TRADE_ID_BYTES},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{CHECKSUM_BYTES, Directory, get_member_bits, row_format::RowDecoder};
+use super::{
+    CHECKSUM_BYTES, Directory, Endings, MAX_EARLIER_TABLES, MAX_VARIANT_BITS, Run,
+    count_ending_bits, get_member_bits,
+    row_format::RowDecoder,
+    row_group::{self, ROW_GROUP_MARKER, TradeSource},
+};
 use crate::{
     HistoryPage,
     history::{
@@ -24,7 +29,7 @@ use crate::{
 #[derive(Clone, Copy)]
 struct RowPosition {
     ordinal: u32,
-    /// The row's head, and then its date.
+    /// The row's head, and then its date and its ending.
     head: u32,
     /// Of the body, within the member's tiles.
     bit_position: usize,
@@ -63,8 +68,47 @@ fn sort_rows(mut rows: Vec<RowPosition>) -> Vec<RowPosition> {
     input
 }
 
+/// A decoded trade that another member submitted, with the terms of the reader's member.
+pub(in crate::history) struct ReceivedTrade {
+    number: u64,
+    terms: TradeTerms,
+    id: [u8; MAX_TRADE_ID_BYTES],
+    id_length: u8,
+}
+
+/// One member's received trades in ascending order of number, by the position of their table in the chunk.
+pub(in crate::history) type ReceivedTrades = BTreeMap<usize, Vec<ReceivedTrade>>;
+
+struct MemberTrades<'a> {
+    reader: &'a TableReader<'a>,
+    submitted: &'a [RowPosition],
+    received: &'a ReceivedTrades,
+}
+
+impl TradeSource for MemberTrades<'_> {
+    #[inline]
+    fn take_submitted_trade(&mut self, id: &mut IdBuffer) -> Option<(TradeTerms, usize)> {
+        self.reader.decode_row(self.submitted.split_off_first()?, id)
+    }
+
+    #[inline]
+    fn find_received_trade(
+        &self,
+        TradeNumber(number): TradeNumber,
+        id: &mut IdBuffer,
+    ) -> Option<(TradeTerms, usize)> {
+        let mut tables = self.received.values();
+        let trades = tables.rfind(|trades| trades.first().is_some_and(|it| it.number <= number))?;
+        let trade = &trades[trades.binary_search_by_key(&number, |it| it.number).ok()?];
+        *id.first_chunk_mut()? = trade.id;
+        Some((trade.terms, trade.id_length.into()))
+    }
+}
+
 pub(in crate::history) struct TableReader<'a> {
     directory: Directory<'a>,
+    /// By the submitter's band. It is empty in format 2.
+    endings: Vec<Endings<'a>>,
     /// By the submitter's band.
     decoders: Vec<RowDecoder<'a>>,
     /// The member and its band, unless the stream can have no trade.
@@ -74,11 +118,17 @@ pub(in crate::history) struct TableReader<'a> {
     /// The directory's prefixes, with room to copy a whole id's length from any of them.
     prefixes: Vec<u8>,
     tiles: &'a [u8],
+    /// The member's trades, in order.
+    submitted: Vec<RowPosition>,
+    received: Vec<RowPosition>,
 }
 
 impl<'a> TableReader<'a> {
-    pub fn new(directory: &'a [u8], stream: StreamId) -> Option<Self> {
-        let directory: Directory = decode(directory).ok()?;
+    pub fn new(mut bytes: &'a [u8], stream: StreamId) -> Option<Self> {
+        let directory: Directory = decode_next(&mut bytes).ok()?;
+        let endings: Vec<Endings> =
+            if bytes.is_empty() { Vec::new() } else { decode(bytes).ok()? };
+        let max_ending_count = endings.iter().map(Vec::len).max().unwrap_or(0);
         let Directory { runs, band_bounds, row_formats, prefix_lengths, .. } = &directory;
         let prefix_ends = prefix_lengths.iter().scan(0, |end, length| {
             *end += usize::from(*length);
@@ -96,7 +146,9 @@ impl<'a> TableReader<'a> {
             && row_formats.len() == band_bounds.len() - 1
             && directory.tile_offsets.len() == 4 * (row_formats.len().pow(2) + 1)
             && prefix_offsets.last() == Some(&directory.prefixes.len())
-            && u32::from(directory.date_bits) <= u16::BITS;
+            && [0, row_formats.len()].contains(&endings.len())
+            && u32::from(directory.date_bits) + count_ending_bits(max_ending_count)
+                <= MAX_VARIANT_BITS;
         let member = stream.to_index().checked_sub(1).filter(|it| *it < prefix_lengths.len());
         let add_band = |member| (member, band_bounds.partition_point(|it| *it <= member) - 1);
         is_valid.then_some(())?;
@@ -106,6 +158,9 @@ impl<'a> TableReader<'a> {
             prefix_offsets,
             prefixes: [directory.prefixes, &[0; MAX_TRADE_ID_BYTES]].concat(),
             tiles: &[],
+            submitted: Vec::new(),
+            received: Vec::new(),
+            endings,
             directory,
         };
         let is_ordered = |index| reader.get_tile_offset(index) <= reader.get_tile_offset(index + 1);
@@ -127,16 +182,15 @@ impl<'a> TableReader<'a> {
         })
     }
 
-    /// Returns the parts of the table's tiles that [`Self::extend_page`] needs.
+    /// Returns the parts of the table's tiles that [`Self::load_tiles`] needs.
     pub fn iter_byte_ranges(&self) -> impl Iterator<Item = Range<usize>> {
         let ranges = self.iter_tile_ranges();
         ranges.map(|tiles| self.get_tile_offset(tiles.start)..self.get_tile_offset(tiles.end))
     }
 
-    /// Returns the member's submitted and received trades after `after_index`, each in order.
-    fn find_rows(&self, after_index: LogIndex) -> Option<[Vec<RowPosition>; 2]> {
-        let first_run = self.directory.runs.iter().find(|run| run.log_index > after_index);
-        let first_ordinal = first_run.map_or(u32::MAX, |run| run.first_ordinal);
+    /// Finds the member's trades. `tiles` are the bytes of [`Self::iter_byte_ranges`].
+    pub fn load_tiles(mut self, tiles: &'a [u8]) -> Option<Self> {
+        self.tiles = tiles;
         let (mut lists, mut buffer, mut offset) = (<[Vec<_>; 2]>::default(), Vec::new(), 0);
         for index in self.iter_tile_ranges().flatten() {
             let length = self.get_tile_offset(index + 1) - self.get_tile_offset(index);
@@ -145,8 +199,12 @@ impl<'a> TableReader<'a> {
             }
             offset += length;
         }
-        lists.iter_mut().for_each(|rows| rows.retain(|row| row.ordinal >= first_ordinal));
-        Some(lists.map(sort_rows))
+        [self.submitted, self.received] = lists.map(sort_rows);
+        Some(self)
+    }
+
+    fn get_ending_bits(&self, band: usize) -> u32 {
+        self.endings.get(band).map_or(0, |endings| count_ending_bits(endings.len()))
     }
 
     fn scan_tile(
@@ -168,7 +226,9 @@ impl<'a> TableReader<'a> {
         let decoder = &self.decoders[bands[0]];
         let first_members = bands.map(|band| band_bounds[band]);
         let [submitter_bits, receiver_bits] = bands.map(|band| get_member_bits(band_bounds, band));
-        let receiver_shift = decoder.format.get_head_bits() + u32::from(self.directory.date_bits);
+        let receiver_shift = decoder.format.get_head_bits()
+            + u32::from(self.directory.date_bits)
+            + self.get_ending_bits(bands[0]);
         let key_bits = receiver_shift + receiver_bits + submitter_bits;
         let body_offset = key_offset + (row_count * key_bits as usize).div_ceil(8);
         let submitter_shift = receiver_shift + receiver_bits;
@@ -213,6 +273,43 @@ impl<'a> TableReader<'a> {
         decoder.read_body((row.head.into(), row.receiver), &mut reader, id, end - start)
     }
 
+    /// Returns the run and the number of `row`. `run_index` is at most that of the run, and becomes it.
+    #[inline(always)]
+    fn find_run(&self, row: &RowPosition, run_index: &mut usize) -> (&Run, u64) {
+        let runs = &self.directory.runs;
+        while runs.get(*run_index + 1).is_some_and(|run| run.first_ordinal <= row.ordinal) {
+            *run_index += 1;
+        }
+        let run = &runs[*run_index];
+        (run, run.first_number.wrapping_add((row.ordinal - run.first_ordinal).into()))
+    }
+
+    pub fn decode_received_trades(&self) -> Option<Vec<ReceivedTrade>> {
+        let (mut trades, mut run_index, mut id) =
+            (Vec::with_capacity(self.received.len()), 0, [0; _]);
+        for row in &self.received {
+            let (terms, id_length) = self.decode_row(row, &mut id)?;
+            let terms =
+                terms.to_trade(MemberId(row.submitter), TradeNumber(0)).to_terms(row.receiver);
+            let (_, number) = self.find_run(row, &mut run_index);
+            trades.push(ReceivedTrade {
+                number,
+                terms,
+                id: *id.first_chunk()?,
+                id_length: id_length as u8,
+            });
+        }
+        Some(trades)
+    }
+
+    /// Returns the number of tables, counting back from this one, whose received trades `residual` needs.
+    /// Also returns its events.
+    pub fn split_residual<'b>(&self, mut residual: &'b [u8]) -> Option<(usize, &'b [u8])> {
+        let table_count = if self.endings.is_empty() { 0 } else { *residual.split_off_first()? };
+        (usize::from(table_count) <= MAX_EARLIER_TABLES + 1)
+            .then_some((table_count.into(), residual))
+    }
+
     /// Writes and removes the first `rows`, up to `end_ordinal`. Returns false if the page is full.
     /// `run_index` is at most that of the first row's run.
     fn write_received_frames(
@@ -221,36 +318,42 @@ impl<'a> TableReader<'a> {
         end_ordinal: u64,
         writer: &mut PageWriter,
     ) -> Option<bool> {
-        let (Directory { runs, min_date, date_bits, .. }, mut id) = (&self.directory, [0; _]);
+        let (Directory { min_date, date_bits, .. }, mut id) = (&self.directory, [0; _]);
         while let Some(row) = rows.first().filter(|row| u64::from(row.ordinal) < end_ordinal) {
-            while runs.get(*run_index + 1).is_some_and(|run| run.first_ordinal <= row.ordinal) {
-                *run_index += 1;
-            }
-            let run = &runs[*run_index];
+            let (run, number) = self.find_run(row, run_index);
             let Some(output) = writer.begin_frame(run.log_index) else { return Some(false) };
             let (terms, id_length) = self.decode_row(row, &mut id)?;
-            let head_bits = self.decoders[usize::from(row.band)].format.get_head_bits();
-            let date = mask_bits(u64::from(row.head) >> head_bits, (*date_bits).into());
+            let band = usize::from(row.band);
+            let variant = u64::from(row.head) >> self.decoders[band].format.get_head_bits();
+            let date = mask_bits(variant, (*date_bits).into());
+            let ending_index = mask_bits(variant >> date_bits, self.get_ending_bits(band)) as usize;
+            let ending =
+                self.endings.get(band).map_or(Some(&[][..]), |it| it.get(ending_index).copied())?;
             let origin = Origin {
                 log_index: run.log_index,
-                number: run.first_number.wrapping_add((row.ordinal - run.first_ordinal).into()),
+                number,
                 date: min_date.wrapping_add(date as u16),
                 submitter: MemberId(row.submitter),
                 submitter_side: terms.side,
+                is_notice: !ending.is_empty(),
             };
             let id = id.first_chunk::<MAX_TRADE_ID_BYTES>()?;
             let write_id = |output: &mut Vec<u8>| write_truncated(id, id_length, output);
-            write_received_frame(origin, write_id, |it| write_values(&terms, it), output);
+            let write_ending = |output: &mut Vec<u8>| {
+                write_values(&terms, output);
+                output.extend_from_slice(ending);
+            };
+            write_received_frame(origin, write_id, write_ending, output);
             *rows = &rows[1..];
         }
         Some(true)
     }
 
-    /// Appends the event whose residual is `body`, and takes its rows from `submitted`.
+    /// Appends the event whose residual is `body`, and takes its rows from `trades`.
     fn write_event(
         &self,
         mut body: &[u8],
-        submitted: &mut &[RowPosition],
+        trades: &mut MemberTrades,
         output: &mut Vec<u8>,
     ) -> Option<()> {
         output.extend_from_slice(read_bytes(&mut body)?);
@@ -258,6 +361,10 @@ impl<'a> TableReader<'a> {
             return Some(());
         }
         let (prefix_length, mut id) = (read_varint(&mut body)? as usize, [0; _]);
+        if let Some(prefix_length) = prefix_length.checked_sub(ROW_GROUP_MARKER) {
+            return row_group::write_event(body, prefix_length, trades, output);
+        }
+        let submitted = &mut trades.submitted;
         self.decode_row(submitted.first()?, &mut id)?;
         output.extend_from_slice(id.get(..prefix_length)?);
         while !body.is_empty() {
@@ -266,25 +373,28 @@ impl<'a> TableReader<'a> {
             let rows = submitted.split_off(..(count_and_flag >> 1) as usize)?;
             for row in if count_and_flag & 1 == 0 { rows } else { &[] } {
                 let (terms, id_length) = self.decode_row(row, &mut id)?;
-                write_trade_row(&id, [prefix_length, id_length], &terms, output)?;
+                write_trade_row(&id, [prefix_length, id_length], (&terms, 0), output)?;
             }
         }
         Some(())
     }
 
-    /// Extends `page` by whole log indexes. Returns false if `max_bytes` ended the page. `tiles` are
-    /// the bytes of [`Self::iter_byte_ranges`].
+    /// Extends `page` by whole log indexes. Returns false if `max_bytes` ended the page. `residual` is the
+    /// result of [`Self::split_residual`], and `received` has the tables that it needs.
     pub fn extend_page(
-        mut self,
-        tiles: &'a [u8],
+        &self,
         mut residual: &[u8],
+        received: &ReceivedTrades,
         page: &mut HistoryPage,
         max_bytes: usize,
     ) -> Option<bool> {
-        self.tiles = tiles;
-        let after_index = page.through_index;
-        let [submitted, received] = self.find_rows(after_index)?;
-        let (mut submitted, mut received) = (&submitted[..], (&received[..], 0));
+        let after_index: LogIndex = page.through_index;
+        let first_run = self.directory.runs.iter().find(|run| run.log_index > after_index);
+        let first_ordinal = first_run.map_or(u32::MAX, |run| run.first_ordinal);
+        let [submitted, received_rows] = [&self.submitted, &self.received]
+            .map(|rows| &rows[rows.partition_point(|row| row.ordinal < first_ordinal)..]);
+        let mut trades = MemberTrades { reader: self, submitted, received };
+        let mut received = (received_rows, 0);
         let mut writer = PageWriter::new(page, max_bytes);
         writer.reserve_trades(received.0.len() + submitted.len() / 2);
         let (mut log_index, mut ordinal, mut event) = (0u64, 0u64, Vec::new());
@@ -300,7 +410,7 @@ impl<'a> TableReader<'a> {
                 return Some(false);
             };
             event.clear();
-            self.write_event(body, &mut submitted, &mut event)?;
+            self.write_event(body, &mut trades, &mut event)?;
             write_frame(log_index, &event, output);
         }
         let end_ordinal = u32::MAX.into();

@@ -1,49 +1,77 @@
 //! A stream's events, without the trades that a table holds.
 //!
 //! Each event has the distances of its log index and its ordinal from the previous event's, and then
-//! a body of bytes that starts with a literal. For a trade group the literal ends at the id prefix,
+//! a body of bytes that starts with a literal. For a `TradeGroup` the literal ends at the id prefix,
 //! and is followed by the prefix's length and by pairs: a literal, and a count of accepted rows
-//! shifted left by one. The low bit is set if those rows are in the literal.
+//! shifted left by one. The low bit is set if those rows are in the literal. A `RowGroup` has the
+//! body of [`super::row_group`].
+//!
+//! In format 3, one byte precedes the events: the number of tables to whose trades they refer, counting
+//! back from their own.
 
 use std::{ops::Range, sync::Arc};
 
-use kairn_protocol::StreamId;
+use kairn_protocol::{StreamId, TradeAcks};
 
+use super::{has_row_groups, row_group::RowGroupWriter};
 use crate::{
     history::{
-        group::{GroupRow, RecordedGroup},
+        group::{GroupResults, GroupRow, RecordedGroup},
         span::Span,
     },
     packing::{get_offset, write_bytes, write_varint},
 };
 
-/// Replaces `residual` with that of `stream` in `spans`. Returns whether the stream has any event.
-pub(in crate::history) fn write_residual(
-    spans: &[Arc<Span>],
-    stream: StreamId,
-    residual: &mut Vec<u8>,
-) -> bool {
-    residual.clear();
-    let (mut last_index, mut last_ordinal, mut first_ordinal, mut body) = (0, 0, 0, Vec::new());
-    for span in spans {
-        for event in span.iter_events(stream, 0) {
-            body.clear();
-            match event.group {
-                Some(group) => write_group(&span.parse_group(group), group.is_regular, &mut body),
-                None => write_bytes(event.bytes, &mut body),
-            }
-            let ordinal = first_ordinal + event.ordinal;
-            write_varint(event.log_index - last_index, residual);
-            write_varint((ordinal - last_ordinal).into(), residual);
-            write_bytes(&body, residual);
-            (last_index, last_ordinal) = (event.log_index, ordinal);
-        }
-        first_ordinal += span.count_trades();
-    }
-    !residual.is_empty() || spans.iter().any(|span| span.count_received_trades(stream) > 0)
+pub(in crate::history) struct ResidualWriter<'a> {
+    spans: &'a [Arc<Span>],
+    is_format_3: bool,
+    row_groups: RowGroupWriter<'a>,
+    body: Vec<u8>,
 }
 
-fn write_group(group: &RecordedGroup, is_regular: bool, output: &mut Vec<u8>) {
+impl<'a> ResidualWriter<'a> {
+    /// `earlier_tables` are the spans of the chunk's previous tables, newest first.
+    pub fn new(
+        spans: &'a [Arc<Span>],
+        earlier_tables: impl Iterator<Item = &'a [Arc<Span>]>,
+    ) -> Self {
+        let row_groups = RowGroupWriter::new(std::iter::once(spans).chain(earlier_tables));
+        Self { spans, is_format_3: has_row_groups(spans), row_groups, body: Vec::new() }
+    }
+
+    /// Replaces `residual` with that of `stream`. Returns whether the stream has any event.
+    pub fn write_residual(&mut self, stream: StreamId, residual: &mut Vec<u8>) -> bool {
+        let Self { spans, is_format_3, row_groups, body } = self;
+        residual.clear();
+        residual.extend(is_format_3.then_some(0));
+        let (mut last_index, mut last_ordinal, mut first_ordinal) = (0, 0, 0);
+        for span in *spans {
+            for event in span.iter_events(stream, 0) {
+                body.clear();
+                match event.group.map(|group| (span.parse_group(group), group.is_regular)) {
+                    None => write_bytes(event.bytes, body),
+                    Some((group, is_regular)) => match &group.results {
+                        GroupResults::Trades(acks) => write_group(&group, acks, is_regular, body),
+                        GroupResults::Rows(results) => {
+                            let table_count = row_groups.write_body(&group, results, body);
+                            residual[0] = residual[0].max(table_count);
+                        }
+                    },
+                }
+                let ordinal = first_ordinal + event.ordinal;
+                write_varint(event.log_index - last_index, residual);
+                write_varint((ordinal - last_ordinal).into(), residual);
+                write_bytes(body, residual);
+                (last_index, last_ordinal) = (event.log_index, ordinal);
+            }
+            first_ordinal += span.count_trades();
+        }
+        residual.len() > usize::from(*is_format_3)
+            || spans.iter().any(|span| span.count_received_trades(stream) > 0)
+    }
+}
+
+fn write_group(group: &RecordedGroup, acks: &TradeAcks, is_regular: bool, output: &mut Vec<u8>) {
     let RecordedGroup { event, id_prefix, rows, .. } = *group;
     let (prefix_offset, rows_offset) = (get_offset(event, id_prefix), get_offset(event, rows));
     write_bytes(&event[..prefix_offset], output);
@@ -54,9 +82,9 @@ fn write_group(group: &RecordedGroup, is_regular: bool, output: &mut Vec<u8>) {
     };
     let (mut literal, mut row_count) = (prefix_offset + id_prefix.len()..rows_offset, 0);
     if is_regular {
-        row_count = group.acks.row_count;
+        row_count = acks.row_count;
     } else {
-        group.visit_rows(|GroupRow { range, is_accepted, is_canonical, .. }| {
+        group.visit_trade_rows(acks, |GroupRow { range, is_accepted, is_canonical, .. }| {
             if is_accepted && is_canonical {
                 return row_count += 1;
             }

@@ -5,18 +5,20 @@ use kairn_protocol::*;
 use rand::{RngExt, seq::IndexedRandom};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Directory, TableReader, pack_trades, write_residual};
+use super::{Directory, ReceivedTrades, ResidualWriter, TableReader, pack_trades};
 use crate::{
     History, HistoryOptions, HistoryPage,
     history::span::Span,
-    test_events::{EntryEvents, Generator},
+    test_events::{EntryEvents, FIRST_NUMBER, Generator},
 };
 
 fn encode_events(events: &EntryEvents, has_implicit_trades: bool) -> EventBuffer {
     let mut buffer =
         if has_implicit_trades { EventBuffer::with_implicit_trades() } else { Default::default() };
     for (stream, event) in events {
-        if !(has_implicit_trades && matches!(event, Event::TradeReceived { .. })) {
+        if !(has_implicit_trades
+            && matches!(event, Event::TradeReceived { .. } | Event::CounterpartySubmitted(_)))
+        {
             buffer.push(*stream, event);
         }
     }
@@ -97,8 +99,79 @@ async fn streams_keep_their_bytes_in_either_format_and_across_the_change() {
 async fn ordinary_trade_takes_less_than_its_signed_row() {
     let mut generator = Generator::new(0, 0.0);
     let (length, _) = check_round_trip(&generator.generate_entries(40, 200), 8 << 20, |_| true);
-    let bytes_per_trade = length / (generator.next_number - (1 << 28));
+    let bytes_per_trade = length / (generator.next_number - FIRST_NUMBER);
     assert!(bytes_per_trade <= 20, "{bytes_per_trade}");
+}
+
+#[tokio::test]
+async fn streams_of_row_groups_keep_their_bytes_also_across_the_activation() {
+    for seed in 0..36 {
+        let (irregularity, max_row_count) = ([0.0, 0.02, 0.3][seed % 3], [2, 60][seed % 2]);
+        let mut generator = Generator::new(seed as u64, irregularity);
+        generator.first_row_group_number = FIRST_NUMBER + [0, 0, 30][seed / 6 % 3];
+        let entries = generator.generate_entries(30, max_row_count);
+        let digests = [|_| false, |_| true, |log_index| log_index % 7 != 3]
+            .map(|is_implicit| check_round_trip(&entries, 1000 << (seed / 3), is_implicit).1);
+        assert_eq!(digests, [digests[0]; 3]);
+    }
+}
+
+#[tokio::test]
+async fn second_submission_stores_no_id_or_terms_also_in_a_later_table() {
+    let mut generator = Generator::with_row_groups(0, 0.0);
+    let entries = generator.generate_entries(150, 200);
+    // A signed row has 54 bytes on average. Nearly every trade has two, or one and a match by number.
+    for spill_bytes in [8 << 20, 400 << 10] {
+        let (length, _) = check_round_trip(&entries, spill_bytes, |_| true);
+        let bytes_per_trade = length / (generator.next_number - FIRST_NUMBER);
+        assert!(bytes_per_trade <= 54, "{bytes_per_trade} with spill_bytes {spill_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn trades_with_more_distinct_optional_terms_than_a_key_can_name_are_stored_as_frames() {
+    let (submitter, receiver, trade_date) = (MemberId(0), MemberId(1), TradeDate(1));
+    let (side, instrument) = (Side::Buy, AssetId(1));
+    let terms = TradeTerms { side, counterparty: receiver, instrument, quantity: 1, amount: 1 };
+    let build_entry = |log_index: u64| {
+        // With the widest range of dates, two different endings are too many.
+        let trade_date = TradeDate(trade_date.0 + 60_000 * log_index as u16);
+        let (number, trade_id) = (TradeNumber(log_index), TradeId::new(b"T").unwrap());
+        let optional_terms =
+            OptionalTerms { settlement_date: Some(trade_date), ..Default::default() };
+        let row = Row::Terms(TermsRow {
+            optional_terms: Some(Box::new(optional_terms.clone())),
+            ..TermsRow::new(trade_id, terms, RequestVersion(1))
+        });
+        let group = Command::SubmitRows(RowGroup::pack(trade_date, 0, [row].iter()));
+        let command = SignedCommand {
+            signer: Principal::Member(submitter),
+            sequence: log_index,
+            payload: SignedCommand::encode_tagged_payload(&group, &CommandFields::default()),
+            signature: Signature([0; 64]),
+        };
+        let results =
+            RowResults::new(number, &[RowResult::Accepted { number, is_unmatched: true }]);
+        let outcome = Outcome::Applied(Receipt::Rows(results));
+        let record = Box::new(RecordedCommand { index_in_entry: 0, command, outcome });
+        let terms = terms.to_trade(submitter, number).to_terms(receiver);
+        let notice = SubmissionNotice {
+            number,
+            trade_date,
+            trade_id,
+            terms,
+            is_unmatched: true,
+            optional_terms,
+        };
+        vec![
+            (submitter.into(), Event::CommandRecorded(record)),
+            (receiver.into(), Event::CounterpartySubmitted(notice)),
+        ]
+    };
+    let entries = [0, 1].map(build_entry);
+    assert!(pack_trades(&build_spans(&entries[..1])).is_some());
+    assert!(pack_trades(&build_spans(&entries)).is_none());
+    check_round_trip(&entries, 8 << 20, |_| true);
 }
 
 #[tokio::test]
@@ -115,16 +188,21 @@ async fn explicit_trade_events_are_stored_as_given_beside_implicit_ones() {
     }
 }
 
-/// The checksums are valid, as a faulty peer could send them.
 #[test]
 fn reader_survives_malformed_directories_tiles_and_residuals() {
-    let mut generator = Generator::new(0, 0.05);
+    check_malformed_tables(Generator::new(0, 0.05));
+    check_malformed_tables(Generator::with_row_groups(0, 0.05));
+}
+
+/// The checksums are valid, as a faulty peer could send them.
+fn check_malformed_tables(mut generator: Generator) {
     let spans = build_spans(&generator.generate_entries(8, 50));
     let ((directory, tiles), stream) = (pack_trades(&spans).unwrap(), StreamId(1));
     let mut intact = [directory, tiles, Vec::new()];
-    assert!(write_residual(&spans, stream, &mut intact[2]));
+    assert!(ResidualWriter::new(&spans, std::iter::empty()).write_residual(stream, &mut intact[2]));
     let read_stream = |[directory, mut tiles, residual]: [Vec<u8>; 3]| {
-        let (offsets, _) = decode::<Directory>(&directory).ok()?.tile_offsets.as_chunks();
+        let (offsets, _) =
+            decode_next::<Directory>(&mut &directory[..]).ok()?.tile_offsets.as_chunks();
         for (index, bounds) in (0..).zip(offsets.array_windows()) {
             let [start, end] = bounds.map(|it| u32::from_le_bytes(it) as usize);
             if let Some((body, checksum)) = tiles.get_mut(start..end)?.split_last_chunk_mut() {
@@ -134,7 +212,10 @@ fn reader_survives_malformed_directories_tiles_and_residuals() {
         let reader = TableReader::new(&directory, stream)?;
         let tiles: Vec<_> =
             reader.iter_byte_ranges().flat_map(|range| &tiles[range]).copied().collect();
-        reader.extend_page(&tiles, &residual, &mut HistoryPage::default(), usize::MAX)
+        let reader = reader.load_tiles(&tiles)?;
+        let (_, events) = reader.split_residual(&residual)?;
+        let received = ReceivedTrades::from([(0, reader.decode_received_trades()?)]);
+        reader.extend_page(events, &received, &mut HistoryPage::default(), usize::MAX)
     };
     assert_eq!(read_stream(intact.clone()), Some(true));
     let (rng, mut error_count) = (&mut generator.rng, 0);
