@@ -170,6 +170,11 @@ impl Consensus {
         *self.node.lagging_replicas.lock() = replicas;
     }
 
+    /// See [`kairn_storage::Log::enable_format_3`].
+    pub fn enable_log_format_3(&self) {
+        self.node.log.enable_format_3();
+    }
+
     /// Adds `delay` to each sync of the log, to rehearse a slow disk.
     pub fn set_sync_delay(&self, delay: Duration) {
         self.node.log.sync_delay.send_replace(delay);

@@ -164,6 +164,8 @@ define_capabilities! {
         DefaultAgreement,
         /// A trade joins a batch only once it can settle, and a close's work follows its changes.
         EligibleTrades,
+        /// A replica's log, history and snapshots are written in stored format 3.
+        StoredFormat3,
     }
 }
 

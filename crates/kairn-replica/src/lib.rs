@@ -29,6 +29,7 @@ mod service;
 mod snapshot;
 mod split;
 mod startup;
+mod stored_format;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod timeline;

@@ -1,88 +1,23 @@
-//! Care of the data directory: its owner and its free space.
+//! Periodic checks of the data directory's free space, and of the peers.
 
 use std::{
-    path::PathBuf,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use futures::future::join_all;
-use kairn_platform::Environment;
-use kairn_protocol::{Capability, Genesis, NetworkId, Rules};
-use kairn_storage::{Format, StorageError, read_value, write_value};
 use tokio::task::JoinSet;
 
 use crate::{
-    ReplicaConfig, ReplicaError, leader,
+    ReplicaError, leader,
     node::Node,
     peer::{PeerHealth, PeerRequest},
 };
 
-const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 2 };
-/// The same contents. Release 0.6.0 replaces it when rules 5 are activated.
-const EARLY_OWNER_FORMAT: Format = Format { version: 1, ..OWNER_FORMAT };
 const SHARING_TIMEOUT: Duration = Duration::from_secs(5);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// A starting peer needs less than this to find this replica at one of its addresses.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Fails, without a change to the data directory, if it was last used before rules 5. Call it before
-/// anything writes to the directory. A restored one has no owner yet, and may have any rules.
-pub(crate) fn check_directory_age(
-    environment: &Environment,
-    config: &ReplicaConfig,
-    genesis: &Genesis,
-) -> Result<(), ReplicaError> {
-    let early_owner = read_owner(environment, config, EARLY_OWNER_FORMAT);
-    if matches!(early_owner, Ok(Some((network_id, _))) if network_id == genesis.compute_network_id())
-        && !Rules::new(genesis.rules_version).has(Capability::MandatorySignatures)
-    {
-        return Err(ReplicaError::Config(format!(
-            "{} was last used before rules 5, and is unchanged. Run release 0.6.0 on it until rules \
-             5 are active, and then start this release; see docs/upgrades.md",
-            config.data_directory.display()
-        )));
-    }
-    Ok(())
-}
-
-/// Records which replica of which network owns the data directory, and refuses another's.
-pub(crate) fn check_directory_owner(
-    environment: &Environment,
-    config: &ReplicaConfig,
-    network_id: NetworkId,
-) -> Result<(), ReplicaError> {
-    let owner = match read_owner(environment, config, EARLY_OWNER_FORMAT) {
-        Err(StorageError::UnsupportedVersion { .. }) => {
-            read_owner(environment, config, OWNER_FORMAT)
-        }
-        result => result,
-    };
-    match owner {
-        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(()),
-        Ok(Some((network_id, id))) => Err(ReplicaError::Config(format!(
-            "{} belongs to replica {id} of network {network_id}",
-            config.data_directory.display()
-        ))),
-        Err(error) if !error.is_corrupt() => Err(error.into()),
-        _ => {
-            let (path, owner) = (get_owner_path(config), (network_id, config.id));
-            Ok(write_value(environment, &path, OWNER_FORMAT, &owner)?)
-        }
-    }
-}
-
-fn get_owner_path(config: &ReplicaConfig) -> PathBuf {
-    config.data_directory.join("owner")
-}
-
-fn read_owner(
-    environment: &Environment,
-    config: &ReplicaConfig,
-    format: Format,
-) -> Result<Option<(NetworkId, u64)>, StorageError> {
-    read_value(environment, &get_owner_path(config), format)
-}
 
 /// Returns whether a disk is nearly full, and the other replicas that answer are no majority. `is_disk_low`
 /// is this replica's state, and `peer_count` includes the peers that have no entry in `reports`.

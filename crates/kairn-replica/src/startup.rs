@@ -33,6 +33,7 @@ use crate::{
     relay::{self, ManifestCodec, Relay},
     service::{SettlementService, guard_routes},
     snapshot::{self, SnapshotReplacement, Snapshots},
+    stored_format,
 };
 
 /// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
@@ -113,9 +114,9 @@ pub(crate) async fn run_replica_with_console(
     let network_id = network.compute_network_id();
     environment.file_system.create_directory(&config.data_directory)?;
     let _lock = environment.file_system.lock_directory(&config.data_directory)?;
-    maintenance::check_directory_age(&environment, &config, &network.genesis)?;
+    stored_format::check_directory_age(&environment, &config, &network.genesis)?;
     backup::check_restore_finished(&environment, &config)?;
-    maintenance::check_directory_owner(&environment, &config, network_id)?;
+    stored_format::check_directory_owner(&environment, &config, network_id)?;
 
     let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
     let genesis_voters: BTreeSet<_> =

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Both parties submit each trade. The second sends a match by number if it lags by more than
-//! `EVENT_DELAY_MS`, and otherwise the whole row. `plain` stores each event as the ledger emits it.
+//! `EVENT_DELAY_MS`, and otherwise the whole row. `plain` stores each event as the ledger emits it,
+//! and packs the log as format 2 does.
 
 #[path = "../../kairn/src/allocator.rs"]
 mod allocator;
@@ -173,6 +174,9 @@ fn measure_market(
         History::open(&environment, &directory.join("history"), options, BatchId(0), 0)?;
     let log = Log::open(&environment, &directory.join("log"), LogOptions::default())?;
     log.enable_packing(|record| Some(record));
+    if is_packed {
+        log.enable_format_3();
+    }
     let (handle, mut digests) = (history.get_handle(), vec![Xxh3Default::new(); MEMBER_COUNT + 1]);
     let mut buffer =
         if is_packed { EventBuffer::with_implicit_trades() } else { Default::default() };

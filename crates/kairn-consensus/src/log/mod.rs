@@ -105,6 +105,10 @@ impl LogStore {
         Ok(store)
     }
 
+    pub fn enable_format_3(&self) {
+        self.log.enable_format_3();
+    }
+
     pub fn lock_view(&self) -> MappedMutexGuard<'_, LogView> {
         MutexGuard::map(self.state.lock(), |state| &mut state.view)
     }

@@ -16,6 +16,7 @@ use crate::{
     peer::check_settled_digest,
     relay::deliver_replies,
     snapshot::{self, AdmissionSnapshot, LedgerState},
+    stored_format::start_format_3,
 };
 
 /// The trades per core that may wait for `Settlement` while it nets a batch.
@@ -32,6 +33,7 @@ pub(super) struct AdmissionStage {
     applied_term: Option<u64>,
     /// The history epoch of the leader that committed the first entry after the snapshot.
     commit_epoch: Option<HistoryEpochId>,
+    is_format_3: bool,
 }
 
 impl AdmissionStage {
@@ -44,10 +46,19 @@ impl AdmissionStage {
         publish_progress(&node, &node.admission.lock(), index);
         publish_all_streams(&node, &node.admission.lock());
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
-        Self { node, trade_index, settlement, backlog, applied_term: None, commit_epoch: None }
+        Self {
+            node,
+            trade_index,
+            settlement,
+            backlog,
+            applied_term: None,
+            commit_epoch: None,
+            is_format_3: false,
+        }
     }
 
     pub async fn run(mut self, mut input: mpsc::Receiver<Prepared>) -> Result<(), ReplicaError> {
+        self.update_stored_format()?;
         while let Some(prepared) = input.recv().await {
             match prepared {
                 Prepared::Entries(entries) => {
@@ -76,6 +87,7 @@ impl AdmissionStage {
                         Ok(state) => {
                             self.node.peers.set_voters(snapshot.point.get_voters());
                             self.replace_state(state).await;
+                            self.update_stored_format()?;
                         }
                         Err(Ok(fatal_error)) => return Err(fatal_error.into()),
                         // After any other error, the sender offers a snapshot again.
@@ -118,8 +130,18 @@ impl AdmissionStage {
             .expect("the semaphore is never closed");
 
         let (entry, snapshot) = self.admit_entry(point, entry, lookup)?;
+        self.update_stored_format()?;
         let _ =
             self.settlement.send(Admitted::Entry { index, entry, snapshot, _permit: permit }).await;
+        Ok(())
+    }
+
+    fn update_stored_format(&mut self) -> Result<(), ReplicaError> {
+        let get_rules = || self.node.admission.lock().get_active_rules();
+        if !self.is_format_3 && get_rules().has(Capability::StoredFormat3) {
+            start_format_3(&self.node)?;
+            self.is_format_3 = true;
+        }
         Ok(())
     }
 

@@ -9,18 +9,23 @@
 //! right after that sync, therefore looks like a torn tail.
 
 mod packed_record;
+mod packed_rows;
 mod recovery;
 mod segment;
 
 use std::{
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
 use kairn_platform::Environment;
 pub use packed_record::EntryLocator;
+use packed_record::Packing;
 use parking_lot::Mutex;
 pub use segment::compute_unpadded_length;
 use segment::{Segment, SegmentFile, get_segment_path};
@@ -110,6 +115,7 @@ struct Shared {
     failure: FailureLatch,
     /// Set once format 2 is enabled.
     entry_locator: OnceLock<EntryLocator>,
+    is_format_3: AtomicBool,
     /// Held while records are removed.
     removal: Mutex<()>,
     /// Held during a sync. All records below this index are durable.
@@ -148,6 +154,7 @@ impl Log {
             options,
             failure: FailureLatch::default(),
             entry_locator: OnceLock::new(),
+            is_format_3: AtomicBool::new(false),
             removal: Mutex::default(),
             durable_index: Mutex::new(next_index),
             write_buffer: Mutex::default(),
@@ -160,6 +167,12 @@ impl Log {
     /// From the next segment on, packs the trade rows of large records. It does not block.
     pub fn enable_packing(&self, entry_locator: EntryLocator) {
         self.0.entry_locator.get_or_init(|| entry_locator);
+    }
+
+    /// From the next append on, packing also covers the groups of rules 6. Release 0.6.0 would take such a
+    /// record for a corrupt one, so the caller must first keep it from opening the log. It does not block.
+    pub fn enable_format_3(&self) {
+        self.0.is_format_3.store(true, Ordering::Relaxed);
     }
 
     /// Returns the indexes of the stored records. It does not block.
@@ -186,11 +199,13 @@ impl Log {
         self.0.failure.run(|| {
             let (tail, end_offset) = self.0.prepare_tail(first_index)?;
             let mut offsets = Vec::with_capacity(records.len());
-            let entry_locator = self.0.entry_locator.get().copied();
+            let is_format_3 = self.0.is_format_3.load(Ordering::Relaxed);
+            let packing =
+                self.0.entry_locator.get().map(|it| Packing { locate_entry: *it, is_format_3 });
             buffer.clear();
             for (index, record) in (first_index..).zip(records) {
                 offsets.push(end_offset + buffer.len() as u64);
-                tail.encode_record(index, record.as_ref(), entry_locator, &mut buffer);
+                tail.encode_record(index, record.as_ref(), packing, &mut buffer);
             }
             let byte_count = buffer.len();
             self.0.pad_append(&tail, end_offset, &mut buffer)?;

@@ -2,13 +2,14 @@
 //!
 //! It holds the original length, the bits of the rows' ids and sides, and a literal. Then come *runs*
 //! of rows with one alphabet and length of id, each followed by a literal. A run holds the other
-//! fields of its rows unchanged. Rows that fit no alphabet stay in a literal.
+//! fields of its rows unchanged. Rows that fit no alphabet stay in a literal. That is format 2, and
+//! [`super::packed_rows`] has format 3.
 
 use std::{ops::Range, sync::LazyLock};
 
 use kairn_protocol::{Principal, Signature, decode_next, limits::MAX_TRADE_ID_BYTES};
 
-use super::MAX_RECORD_BYTES;
+use super::{MAX_RECORD_BYTES, packed_rows};
 use crate::{
     id_codec::{IdDecoder, IdEncoder},
     packing::{
@@ -23,15 +24,22 @@ const COMMANDS_TAG: u32 = 0;
 /// A sync writes whole pages, so packing a shorter record would seldom save one.
 const MIN_RECORD_BYTES: usize = 24 << 10;
 /// Four characters take 21 bits in the first, which covers ISO 23897, and 24 in the second.
-const ALPHABETS: [&[u8]; 2] = [
+pub(super) const ALPHABETS: [&[u8]; 2] = [
     b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_",
     b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_abcdefghijklmnopqrstuvwxyz",
 ];
 
-static ENCODERS: LazyLock<[IdEncoder; 2]> = LazyLock::new(|| ALPHABETS.map(IdEncoder::new));
+pub(super) static ENCODERS: LazyLock<[IdEncoder; 2]> =
+    LazyLock::new(|| ALPHABETS.map(IdEncoder::new));
 
 /// Returns the part of a record that starts with an encoded [`kairn_protocol::Entry`].
 pub type EntryLocator = fn(&[u8]) -> Option<&[u8]>;
+
+#[derive(Clone, Copy)]
+pub(super) struct Packing {
+    pub locate_entry: EntryLocator,
+    pub is_format_3: bool,
+}
 
 /// Returns where the rows of each trade group of `entry` are in `record`.
 fn iter_groups(record: &[u8], mut entry: &[u8]) -> impl Iterator<Item = Range<usize>> {
@@ -43,13 +51,13 @@ fn iter_groups(record: &[u8], mut entry: &[u8]) -> impl Iterator<Item = Range<us
         let (.., payload): (Principal, u64, &[u8]) = decode_next(&mut entry).ok()?;
         entry.split_off(..size_of::<Signature>()).map(|_| payload)
     });
-    let groups = payloads.filter_map(parse_trade_group).filter(|group| !group.is_row_group);
+    let groups = payloads.filter_map(parse_trade_group);
     groups.map(|it| get_offset(record, it.rows)..get_offset(record, it.rows) + it.rows.len())
 }
 
 /// Returns the first 16 bytes of `input`, and the length of the four varints that they start with.
 #[inline(always)]
-fn measure_numbers(input: &[u8]) -> Option<(&[u8; 16], usize)> {
+pub(super) fn measure_numbers(input: &[u8]) -> Option<(&[u8; 16], usize)> {
     let bytes = input.first_chunk()?;
     let length = measure_two_varints(bytes)?;
     Some((bytes, length + measure_two_varints(&bytes[length..])?))
@@ -65,13 +73,24 @@ struct Run {
 }
 
 /// Returns `None` if `record` is short, or packing saves nothing.
-pub(super) fn pack_record(record: &[u8], locate_entry: EntryLocator) -> Option<Vec<u8>> {
+pub(super) fn pack_record(record: &[u8], packing: Packing) -> Option<Vec<u8>> {
     (record.len() >= MIN_RECORD_BYTES).then_some(())?;
+    let groups = iter_groups(record, (packing.locate_entry)(record)?);
+    let packed = if packing.is_format_3 {
+        packed_rows::pack_rows(record, groups)
+    } else {
+        pack_runs(record, groups)
+    };
+    debug_assert!(unpack_record(&packed).is_some_and(|unpacked| unpacked == record));
+    (packed.len() < record.len()).then_some(packed)
+}
+
+fn pack_runs(record: &[u8], groups: impl Iterator<Item = Range<usize>>) -> Vec<u8> {
     // The bits of a row take fewer bytes than the row. The signature leaves the writer its slack.
     let (mut bits, mut runs) = (vec![0; record.len()], Vec::with_capacity(record.len() / 2));
     let (mut writer, encoders) = (BitWriter::new(&mut bits), &*ENCODERS);
     let (mut run, mut literal_start) = (Run::default(), 0);
-    for Range { start: mut offset, end } in iter_groups(record, locate_entry(record)?) {
+    for Range { start: mut offset, end } in groups {
         while let [id_length, remainder @ ..] = &record[offset..]
             && usize::from(*id_length) <= MAX_TRADE_ID_BYTES
             && let Some((id, [side @ ..=1, remainder @ ..])) =
@@ -106,12 +125,14 @@ pub(super) fn pack_record(record: &[u8], locate_entry: EntryLocator) -> Option<V
     write_varint(record.len() as u64, &mut packed);
     write_bytes(writer.into_bytes(), &mut packed);
     packed.extend(runs);
-    debug_assert!(unpack_record(&packed).is_some_and(|unpacked| unpacked == record));
-    (packed.len() < record.len()).then_some(packed)
+    packed
 }
 
 /// Returns `None` if `packed` is malformed.
 pub(super) fn unpack_record(mut packed: &[u8]) -> Option<Vec<u8>> {
+    if let [packed_rows::MARKER, packed @ ..] = packed {
+        return packed_rows::unpack_rows(packed);
+    }
     let length = read_varint(&mut packed).filter(|it| *it <= MAX_RECORD_BYTES as u64)? as usize;
     let mut reader = BitReader { bytes: read_bytes(&mut packed)?, bit_position: 0 };
     let (decoders, mut id) = (ALPHABETS.map(IdDecoder::new), [0; _]);
@@ -141,8 +162,9 @@ mod tests {
     use super::*;
     use crate::test_events::Generator;
 
-    fn generate_record(seed: u64, irregularity: f64) -> Vec<u8> {
-        let events = Generator::new(seed, irregularity).generate_entries(16, 200).concat();
+    fn generate_record(seed: u64, irregularity: f64, has_row_groups: bool) -> Vec<u8> {
+        let create = if has_row_groups { Generator::with_row_groups } else { Generator::new };
+        let events = create(seed, irregularity).generate_entries(16, 200).concat();
         let commands = events.into_iter().filter_map(|(_, event)| match event {
             Event::CommandRecorded(record) => Some(record.command),
             _ => None,
@@ -150,15 +172,23 @@ mod tests {
         [&b"header"[..], &encode(&Entry::Commands(commands.collect())), b"trailer"].concat()
     }
 
-    fn pack(record: &[u8]) -> Option<Vec<u8>> {
-        pack_record(record, |record| record.get(b"header".len()..))
+    fn pack(record: &[u8], is_format_3: bool) -> Option<Vec<u8>> {
+        pack_record(record, Packing { locate_entry: |it| it.get(b"header".len()..), is_format_3 })
     }
 
     #[test]
     fn ordinary_rows_lose_a_fifth_of_their_bytes() {
-        let record = generate_record(0, 0.0);
-        let packed = pack(&record).unwrap();
+        let record = generate_record(0, 0.0, false);
+        let packed = pack(&record, false).unwrap();
         assert!(packed.len() * 5 < record.len() * 4, "{} of {}", packed.len(), record.len());
+        assert_eq!(unpack_record(&packed), Some(record));
+    }
+
+    #[test]
+    fn row_groups_lose_two_fifths_of_their_bytes_in_format_3() {
+        let record = generate_record(0, 0.0, true);
+        let packed = pack(&record, true).unwrap();
+        assert!(packed.len() * 100 < record.len() * 62, "{} of {}", packed.len(), record.len());
         assert_eq!(unpack_record(&packed), Some(record));
     }
 
@@ -166,12 +196,13 @@ mod tests {
     fn irregular_and_damaged_entries_keep_their_bytes() {
         let (mut rng, mut packed_count) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), 0);
         for seed in 0..200 {
-            let mut record = generate_record(seed, [0.0, 0.001, 0.02][seed as usize % 3]);
+            let mut record =
+                generate_record(seed, [0.0, 0.001, 0.02][seed as usize % 3], seed / 20 % 2 == 1);
             for _ in 0..seed % 20 {
                 let offset = rng.random_range(0..record.len());
                 record[offset] = [0, 0x80, rng.random()][offset % 3];
             }
-            if let Some(packed) = pack(&record) {
+            if let Some(packed) = pack(&record, seed / 40 % 2 == 0) {
                 assert!(unpack_record(&packed) == Some(record), "seed {seed}");
                 packed_count += 1;
             }
@@ -179,10 +210,14 @@ mod tests {
         assert!(packed_count > 150, "only {packed_count} records were packed");
     }
 
-    /// The checksum is valid, so only a defect of a writer could store such a record.
     #[test]
     fn malformed_record_does_not_panic() {
-        let packed = pack(&generate_record(0, 0.001)).unwrap();
+        [false, true].into_iter().for_each(check_malformed_records);
+    }
+
+    /// The checksum is valid, so only a defect of a writer could store such a record.
+    fn check_malformed_records(is_format_3: bool) {
+        let packed = pack(&generate_record(0, 0.001, is_format_3), is_format_3).unwrap();
         // The format is at the start, and the literals and row counts are at the end.
         let offsets = (0..150).chain(packed.len() - 300..packed.len());
         let values = [0, 1, 0x40, 0x41, 0x7f, 0xff];

@@ -13,7 +13,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kairn_platform::File;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::packed_record::{EntryLocator, pack_record, unpack_record};
+use super::packed_record::{Packing, pack_record, unpack_record};
 use crate::{Format, Result, StorageError};
 
 const FORMAT: Format = Format { magic: *b"KAIRNLOG", version: 2 };
@@ -70,15 +70,15 @@ impl SegmentFile {
         self.compute_checksum(index, stored) ^ if is_packed { u64::MAX } else { 0 }
     }
 
-    /// Packs the record if there is a `locator`, and the segment has format 2.
+    /// Packs the record if there is a `packing`, and the segment has format 2.
     pub(super) fn encode_record(
         &self,
         index: u64,
         payload: &[u8],
-        locator: Option<EntryLocator>,
+        packing: Option<Packing>,
         buffer: &mut Vec<u8>,
     ) {
-        let packed = locator.filter(|_| self.is_format_2).and_then(|it| pack_record(payload, it));
+        let packed = packing.filter(|_| self.is_format_2).and_then(|it| pack_record(payload, it));
         let (stored, is_packed) = (packed.as_deref().unwrap_or(payload), packed.is_some());
         buffer.put_u32_le(stored.len() as u32 | if is_packed { PACKED_FLAG } else { 0 });
         buffer.put_u64_le(self.compute_record_checksum(index, stored, is_packed));

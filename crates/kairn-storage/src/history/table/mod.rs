@@ -8,6 +8,7 @@
 //! tiles. `docs/storage.md` has the layout, and `journal/history-layout.md` the alternatives.
 
 mod pack;
+mod prefix;
 mod read;
 mod residual;
 mod row_format;
@@ -33,21 +34,32 @@ const CHECKSUM_BYTES: usize = 8;
 /// A residual refers to the trades of at most this many tables before its own. At a million trades a
 /// second they cover 250 ms, after which a node matches by number; see `journal/storage-format-3.md`.
 pub(super) const MAX_EARLIER_TABLES: usize = 4;
-/// A row's date and the index of its ending together have at most this many bits.
-const MAX_VARIANT_BITS: u32 = 16;
+/// A row's date and the index of its variant together have at most this many bits.
+const MAX_DATE_AND_VARIANT_BITS: u32 = 16;
 
 /// Returns whether the table of `spans` has format 3.
 pub(super) fn has_row_groups(spans: &[Arc<Span>]) -> bool {
     spans.iter().any(|span| span.groups.iter().any(|group| group.is_row_group))
 }
 
-/// In format 3, one such list for each submitter's band follows the [`Directory`]. It has the distinct
-/// *endings* of the receivers' events: the bytes after the amount. Only a `TradeReceived` has none.
-type Endings<'a> = Vec<&'a [u8]>;
+/// In format 3, a list of the distinct values for each submitter's band follows the [`Directory`], and
+/// a row's key has an index into it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct RowVariant<Bytes> {
+    /// Whether the id starts with its submitter's prefix, which the row then omits.
+    has_prefix: bool,
+    /// The receiver's event after the amount. Only a `TradeReceived` has nothing there.
+    ending: Bytes,
+}
 
-/// Returns the width of an index into `ending_count` endings.
-fn count_ending_bits(ending_count: usize) -> u32 {
-    count_bits(ending_count.saturating_sub(1) as u64)
+impl RowVariant<&[u8]> {
+    /// That of every row in format 2.
+    const FORMAT_2: Self = Self { has_prefix: true, ending: &[] };
+}
+
+/// Returns the width of an index into `variant_count` variants.
+fn count_variant_bits(variant_count: usize) -> u32 {
+    count_bits(variant_count.saturating_sub(1) as u64)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +73,7 @@ struct Directory<'a> {
     /// The start of each tile, by the submitter's band and then the receiver's, and the end of the
     /// last. Each has four bytes, so that a reader decodes only its own.
     tile_offsets: &'a [u8],
-    /// For each member, the length of the prefix that all ids of its submissions share.
+    /// For each member, the length of the prefix of its submissions' ids.
     prefix_lengths: &'a [u8],
     prefixes: &'a [u8],
     min_date: u16,

@@ -1,7 +1,7 @@
 //! Writes the trades of some spans as tiles and their directory.
 //!
 //! A tile holds its number of rows, their keys, their bodies and a checksum. A *key* is a row's head,
-//! then its date, its ending, its receiver and its submitter. Keys have one width, so a reader scans them quickly.
+//! then its date, its variant, its receiver and its submitter. Keys have one width, so a reader scans them quickly.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,7 +9,9 @@ use kairn_protocol::{MemberId, encode, encode_into, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Directory, MAX_VARIANT_BITS, Run, count_ending_bits, get_member_bits, has_row_groups,
+    Directory, MAX_DATE_AND_VARIANT_BITS, RowVariant, Run, count_variant_bits, get_member_bits,
+    has_row_groups,
+    prefix::{find_common_prefixes, find_frequent_prefixes, strip_prefix},
     row_format::{MAX_BODY_BYTES, Row, RowEncoder, RowStatistics},
 };
 use crate::{
@@ -27,9 +29,9 @@ const TILE_TRADES: usize = 128;
 const PREFETCH_BYTES: usize = 512;
 
 #[derive(Clone, Copy)]
-struct TableGroup<'a> {
-    span: &'a Span,
-    group: &'a Group,
+pub(super) struct TableGroup<'a> {
+    pub span: &'a Span,
+    pub group: &'a Group,
     /// Within the table.
     first_ordinal: u32,
 }
@@ -55,18 +57,6 @@ fn collect_runs(groups: &[TableGroup]) -> Vec<Run> {
         runs.extend((!is_continued).then_some(Run { first_ordinal, log_index, first_number }));
     }
     runs
-}
-
-/// Returns the prefix that the id prefixes of each member's groups share.
-fn find_prefixes<'a>(groups: &[TableGroup<'a>], member_count: usize) -> Vec<&'a [u8]> {
-    let mut prefixes = vec![None; member_count];
-    for TableGroup { span, group, .. } in groups {
-        let id_prefix = span.get_id_prefix(group);
-        let prefix = prefixes[group.submitter.to_index()].get_or_insert(id_prefix);
-        let pairs = prefix.iter().zip(id_prefix);
-        *prefix = &prefix[..pairs.take_while(|(left, right)| left == right).count()];
-    }
-    prefixes.into_iter().map(Option::unwrap_or_default).collect()
 }
 
 /// Returns the bounds of bands whose members are parties to about equally many trades.
@@ -103,6 +93,8 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
     let band_count = band_bounds.len() - 1;
     let band_sizes = band_bounds.array_windows().map(|[start, end]| usize::from(end - start));
     let bands = (0..).zip(band_sizes).flat_map(|(band, size)| std::iter::repeat_n(band, size));
+    let is_format_3 = has_row_groups(spans);
+    let find_prefixes = if is_format_3 { find_frequent_prefixes } else { find_common_prefixes };
     let mut packer = Packer {
         bands: bands.collect(),
         band_bounds,
@@ -110,7 +102,7 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         min_date,
         date_bits: count_bits((max_date - min_date).into()),
         tiles: vec![Tile::default(); band_count],
-        endings: Vec::new(),
+        variants: Vec::new(),
         key_buffer: Vec::new(),
         body_buffer: Vec::new(),
         output: Vec::with_capacity(spans.iter().map(|span| span.byte_count).sum::<usize>() / 2),
@@ -123,7 +115,7 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
     // One band at a time, so that its rows stay in the processor's cache.
     let encoders = groups_by_band.iter().enumerate().map(|(band, it)| packer.pack_band(band, it));
     let encoders = encoders.collect::<Option<Vec<_>>>()?;
-    let Packer { band_bounds, prefixes, date_bits, endings, output, tile_offsets, .. } = packer;
+    let Packer { band_bounds, prefixes, date_bits, variants, output, tile_offsets, .. } = packer;
     let directory = Directory {
         runs: collect_runs(&groups),
         band_bounds,
@@ -135,44 +127,46 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         date_bits: date_bits as u8,
     };
     let mut directory = encode(&directory);
-    if has_row_groups(spans) {
-        encode_into(&endings, &mut directory);
+    if is_format_3 {
+        encode_into(&variants, &mut directory);
     }
     Some((directory, output))
 }
 
 #[derive(Clone, Default)]
 struct Tile<'a> {
-    /// Each with its submitter's offset in the band, and its date's offset below its ending's index.
+    /// Each with its submitter's offset in the band, and its date's offset below its variant's index.
     rows: Vec<(Row<'a>, u16, u32)>,
     last_ordinal: u32,
 }
 
 #[derive(Default)]
-struct EndingTable<'a> {
-    endings: Vec<Vec<u8>>,
-    indexes: BTreeMap<Option<Notice<'a>>, u32>,
-    /// The last result for a notice without optional terms, by `is_unmatched`, or for no notice.
-    plain_indexes: [Option<u32>; 3],
+struct VariantTable<'a> {
+    variants: Vec<RowVariant<Vec<u8>>>,
+    indexes: BTreeMap<(bool, Option<Notice<'a>>), u32>,
+    /// A cache for rows without optional terms: by `has_prefix`, and then by `is_unmatched` or no notice.
+    plain_indexes: [[Option<u32>; 3]; 2],
 }
 
-impl<'a> EndingTable<'a> {
+impl<'a> VariantTable<'a> {
     #[inline(always)]
-    fn get_or_insert_index(&mut self, notice: Option<Notice<'a>>) -> u32 {
+    fn get_or_insert_index(&mut self, has_prefix: bool, notice: Option<Notice<'a>>) -> u32 {
         if notice.is_some_and(|it| !it.optional_terms.is_empty()) {
-            return self.search_index(notice);
+            return self.search_index(has_prefix, notice);
         }
-        let position = notice.map_or(2, |it| usize::from(it.is_unmatched));
-        let index = self.plain_indexes[position].unwrap_or_else(|| self.search_index(notice));
-        *self.plain_indexes[position].insert(index)
+        let (row, column) =
+            (usize::from(has_prefix), notice.map_or(2, |it| it.is_unmatched.into()));
+        let index = self.plain_indexes[row][column]
+            .unwrap_or_else(|| self.search_index(has_prefix, notice));
+        *self.plain_indexes[row][column].insert(index)
     }
 
-    fn search_index(&mut self, notice: Option<Notice<'a>>) -> u32 {
-        *self.indexes.entry(notice).or_insert_with(|| {
+    fn search_index(&mut self, has_prefix: bool, notice: Option<Notice<'a>>) -> u32 {
+        *self.indexes.entry((has_prefix, notice)).or_insert_with(|| {
             let mut ending = Vec::new();
             notice.inspect(|notice| notice.write_fields(&mut ending));
-            self.endings.push(ending);
-            self.endings.len() as u32 - 1
+            self.variants.push(RowVariant { has_prefix, ending });
+            self.variants.len() as u32 - 1
         })
     }
 }
@@ -181,11 +175,11 @@ struct Packer<'a> {
     band_bounds: Vec<u16>,
     /// By member, like `prefixes`.
     bands: Vec<u16>,
-    prefixes: Vec<&'a [u8]>,
+    prefixes: Vec<Vec<u8>>,
     min_date: u16,
     date_bits: u32,
-    /// The [`super::Endings`] of each band so far.
-    endings: Vec<Vec<Vec<u8>>>,
+    /// Those of each band so far.
+    variants: Vec<Vec<RowVariant<Vec<u8>>>>,
     /// Those of the current submitter's band, by the receiver's band.
     tiles: Vec<Tile<'a>>,
     key_buffer: Vec<u8>,
@@ -198,7 +192,7 @@ impl<'a> Packer<'a> {
     /// Appends the tiles of `groups`, which are all that `band` submitted.
     fn pack_band(&mut self, band: usize, groups: &[TableGroup<'a>]) -> Option<RowEncoder> {
         let encoder = RowEncoder::new(&self.distribute_rows(band, groups));
-        (self.count_variant_bits(band) <= MAX_VARIANT_BITS).then_some(())?;
+        (self.count_date_and_variant_bits(band) <= MAX_DATE_AND_VARIANT_BITS).then_some(())?;
         for receiver_band in 0..self.tiles.len() {
             if !self.tiles[receiver_band].rows.is_empty() {
                 self.write_tile(&encoder, [band, receiver_band]);
@@ -209,16 +203,17 @@ impl<'a> Packer<'a> {
         Some(encoder)
     }
 
-    fn count_variant_bits(&self, band: usize) -> u32 {
-        self.date_bits + count_ending_bits(self.endings[band].len())
+    fn count_date_and_variant_bits(&self, band: usize) -> u32 {
+        self.date_bits + count_variant_bits(self.variants[band].len())
     }
 
     fn distribute_rows(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowStatistics {
-        let (mut statistics, mut endings) = (RowStatistics::default(), EndingTable::default());
+        let (mut statistics, mut variants) = (RowStatistics::default(), VariantTable::default());
         for &TableGroup { span, group, first_ordinal } in groups {
             let recorded = span.parse_group(group);
-            // The part of the group's prefix that each of its rows must store.
-            let infix = &recorded.id_prefix[self.prefixes[group.submitter.to_index()].len()..];
+            let prefix = &self.prefixes[group.submitter.to_index()][..];
+            // The part of the group's prefix that each of its rows must store, if it has the member's.
+            let infix = recorded.id_prefix.strip_prefix(prefix);
             let (submitter, date) =
                 (group.submitter.0 - self.band_bounds[band], group.date - self.min_date);
             let mut ordinal = first_ordinal;
@@ -227,21 +222,26 @@ impl<'a> Packer<'a> {
                 let receiver_band = self.bands[row.terms.counterparty.to_index()];
                 let tile = &mut self.tiles[usize::from(receiver_band)];
                 let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
-                let row = Row::new(gap.into(), [infix, row.id_suffix], &row.terms);
+                let id_parts = [recorded.id_prefix, row.id_suffix];
+                let stored_parts = infix
+                    .map(|infix| [infix, row.id_suffix])
+                    .or_else(|| strip_prefix(id_parts, prefix));
+                let row = Row::new(gap.into(), stored_parts.unwrap_or(id_parts), &row.terms);
                 statistics.add_row(&row);
-                let variant =
-                    endings.get_or_insert_index(notice) << self.date_bits | u32::from(date);
+                let variant = variants.get_or_insert_index(stored_parts.is_some(), notice)
+                    << self.date_bits
+                    | u32::from(date);
                 tile.rows.push((row, submitter, variant));
                 ordinal += 1;
             });
         }
-        self.endings.push(endings.endings);
+        self.variants.push(variants.variants);
         statistics
     }
 
     /// `bands` are the submitter's and the receiver's.
     fn write_tile(&mut self, encoder: &RowEncoder, bands: [usize; 2]) {
-        let variant_bits = self.count_variant_bits(bands[0]);
+        let variant_bits = self.count_date_and_variant_bits(bands[0]);
         let Self { band_bounds, key_buffer, body_buffer, output, .. } = self;
         let Tile { rows, last_ordinal } = &mut self.tiles[bands[1]];
         let [submitter_bits, receiver_bits] = bands.map(|it| get_member_bits(band_bounds, it));

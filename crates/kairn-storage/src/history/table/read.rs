@@ -9,8 +9,8 @@ use kairn_protocol::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    CHECKSUM_BYTES, Directory, Endings, MAX_EARLIER_TABLES, MAX_VARIANT_BITS, Run,
-    count_ending_bits, get_member_bits,
+    CHECKSUM_BYTES, Directory, MAX_DATE_AND_VARIANT_BITS, MAX_EARLIER_TABLES, RowVariant, Run,
+    count_variant_bits, get_member_bits,
     row_format::RowDecoder,
     row_group::{self, ROW_GROUP_MARKER, TradeSource},
 };
@@ -29,7 +29,7 @@ use crate::{
 #[derive(Clone, Copy)]
 struct RowPosition {
     ordinal: u32,
-    /// The row's head, and then its date and its ending.
+    /// The row's head, and then its date and its variant.
     head: u32,
     /// Of the body, within the member's tiles.
     bit_position: usize,
@@ -108,7 +108,7 @@ impl TradeSource for MemberTrades<'_> {
 pub(in crate::history) struct TableReader<'a> {
     directory: Directory<'a>,
     /// By the submitter's band. It is empty in format 2.
-    endings: Vec<Endings<'a>>,
+    variants: Vec<Vec<RowVariant<&'a [u8]>>>,
     /// By the submitter's band.
     decoders: Vec<RowDecoder<'a>>,
     /// The member and its band, unless the stream can have no trade.
@@ -126,9 +126,9 @@ pub(in crate::history) struct TableReader<'a> {
 impl<'a> TableReader<'a> {
     pub fn new(mut bytes: &'a [u8], stream: StreamId) -> Option<Self> {
         let directory: Directory = decode_next(&mut bytes).ok()?;
-        let endings: Vec<Endings> =
+        let variants: Vec<Vec<RowVariant<&[u8]>>> =
             if bytes.is_empty() { Vec::new() } else { decode(bytes).ok()? };
-        let max_ending_count = endings.iter().map(Vec::len).max().unwrap_or(0);
+        let max_variant_count = variants.iter().map(Vec::len).max().unwrap_or(0);
         let Directory { runs, band_bounds, row_formats, prefix_lengths, .. } = &directory;
         let prefix_ends = prefix_lengths.iter().scan(0, |end, length| {
             *end += usize::from(*length);
@@ -146,9 +146,9 @@ impl<'a> TableReader<'a> {
             && row_formats.len() == band_bounds.len() - 1
             && directory.tile_offsets.len() == 4 * (row_formats.len().pow(2) + 1)
             && prefix_offsets.last() == Some(&directory.prefixes.len())
-            && [0, row_formats.len()].contains(&endings.len())
-            && u32::from(directory.date_bits) + count_ending_bits(max_ending_count)
-                <= MAX_VARIANT_BITS;
+            && [0, row_formats.len()].contains(&variants.len())
+            && u32::from(directory.date_bits) + count_variant_bits(max_variant_count)
+                <= MAX_DATE_AND_VARIANT_BITS;
         let member = stream.to_index().checked_sub(1).filter(|it| *it < prefix_lengths.len());
         let add_band = |member| (member, band_bounds.partition_point(|it| *it <= member) - 1);
         is_valid.then_some(())?;
@@ -160,7 +160,7 @@ impl<'a> TableReader<'a> {
             tiles: &[],
             submitted: Vec::new(),
             received: Vec::new(),
-            endings,
+            variants,
             directory,
         };
         let is_ordered = |index| reader.get_tile_offset(index) <= reader.get_tile_offset(index + 1);
@@ -203,8 +203,8 @@ impl<'a> TableReader<'a> {
         Some(self)
     }
 
-    fn get_ending_bits(&self, band: usize) -> u32 {
-        self.endings.get(band).map_or(0, |endings| count_ending_bits(endings.len()))
+    fn get_variant_bits(&self, band: usize) -> u32 {
+        self.variants.get(band).map_or(0, |variants| count_variant_bits(variants.len()))
     }
 
     fn scan_tile(
@@ -228,7 +228,7 @@ impl<'a> TableReader<'a> {
         let [submitter_bits, receiver_bits] = bands.map(|band| get_member_bits(band_bounds, band));
         let receiver_shift = decoder.format.get_head_bits()
             + u32::from(self.directory.date_bits)
-            + self.get_ending_bits(bands[0]);
+            + self.get_variant_bits(bands[0]);
         let key_bits = receiver_shift + receiver_bits + submitter_bits;
         let body_offset = key_offset + (row_count * key_bits as usize).div_ceil(8);
         let submitter_shift = receiver_shift + receiver_bits;
@@ -263,6 +263,18 @@ impl<'a> TableReader<'a> {
         Some(())
     }
 
+    /// Returns the trade's date and its variant.
+    #[inline(always)]
+    fn decode_variant(&self, row: &RowPosition) -> Option<(u16, RowVariant<&'a [u8]>)> {
+        let (Directory { min_date, date_bits, .. }, band) =
+            (&self.directory, usize::from(row.band));
+        let fields = u64::from(row.head) >> self.decoders[band].format.get_head_bits();
+        let index = mask_bits(fields >> date_bits, self.get_variant_bits(band)) as usize;
+        let variant =
+            self.variants.get(band).map_or(Some(&RowVariant::FORMAT_2), |it| it.get(index))?;
+        Some((min_date.wrapping_add(mask_bits(fields, (*date_bits).into()) as u16), *variant))
+    }
+
     /// Returns the trade's terms, and the length of the id that it puts in `id`.
     #[inline(always)]
     fn decode_row(&self, row: &RowPosition, id: &mut IdBuffer) -> Option<(TradeTerms, usize)> {
@@ -270,7 +282,8 @@ impl<'a> TableReader<'a> {
         *id.first_chunk_mut::<MAX_TRADE_ID_BYTES>()? = *self.prefixes[start..].first_chunk()?;
         let mut reader = BitReader { bytes: self.tiles, bit_position: row.bit_position };
         let decoder = &self.decoders[usize::from(row.band)];
-        decoder.read_body((row.head.into(), row.receiver), &mut reader, id, end - start)
+        let prefix_length = (end - start) * usize::from(self.decode_variant(row)?.1.has_prefix);
+        decoder.read_body((row.head.into(), row.receiver), &mut reader, id, prefix_length)
     }
 
     /// Returns the run and the number of `row`. `run_index` is at most that of the run, and becomes it.
@@ -305,7 +318,7 @@ impl<'a> TableReader<'a> {
     /// Returns the number of tables, counting back from this one, whose received trades `residual` needs.
     /// Also returns its events.
     pub fn split_residual<'b>(&self, mut residual: &'b [u8]) -> Option<(usize, &'b [u8])> {
-        let table_count = if self.endings.is_empty() { 0 } else { *residual.split_off_first()? };
+        let table_count = if self.variants.is_empty() { 0 } else { *residual.split_off_first()? };
         (usize::from(table_count) <= MAX_EARLIER_TABLES + 1)
             .then_some((table_count.into(), residual))
     }
@@ -318,21 +331,16 @@ impl<'a> TableReader<'a> {
         end_ordinal: u64,
         writer: &mut PageWriter,
     ) -> Option<bool> {
-        let (Directory { min_date, date_bits, .. }, mut id) = (&self.directory, [0; _]);
+        let mut id = [0; _];
         while let Some(row) = rows.first().filter(|row| u64::from(row.ordinal) < end_ordinal) {
             let (run, number) = self.find_run(row, run_index);
             let Some(output) = writer.begin_frame(run.log_index) else { return Some(false) };
             let (terms, id_length) = self.decode_row(row, &mut id)?;
-            let band = usize::from(row.band);
-            let variant = u64::from(row.head) >> self.decoders[band].format.get_head_bits();
-            let date = mask_bits(variant, (*date_bits).into());
-            let ending_index = mask_bits(variant >> date_bits, self.get_ending_bits(band)) as usize;
-            let ending =
-                self.endings.get(band).map_or(Some(&[][..]), |it| it.get(ending_index).copied())?;
+            let (date, RowVariant { ending, .. }) = self.decode_variant(row)?;
             let origin = Origin {
                 log_index: run.log_index,
                 number,
-                date: min_date.wrapping_add(date as u16),
+                date,
                 submitter: MemberId(row.submitter),
                 submitter_side: terms.side,
                 is_notice: !ending.is_empty(),

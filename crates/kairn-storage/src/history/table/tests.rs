@@ -124,7 +124,7 @@ async fn second_submission_stores_no_id_or_terms_also_in_a_later_table() {
     for spill_bytes in [8 << 20, 400 << 10] {
         let (length, _) = check_round_trip(&entries, spill_bytes, |_| true);
         let bytes_per_trade = length / (generator.next_number - FIRST_NUMBER);
-        assert!(bytes_per_trade <= 54, "{bytes_per_trade} with spill_bytes {spill_bytes}");
+        assert!(bytes_per_trade <= 46, "{bytes_per_trade} with spill_bytes {spill_bytes}");
     }
 }
 
