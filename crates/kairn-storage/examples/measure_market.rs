@@ -84,7 +84,9 @@ impl Market {
             for (row, number, first_party) in second_rows.unwrap_or_default() {
                 rows.push(row);
                 results.push(RowResult::Duplicate(number));
-                matches.entry(first_party).or_insert_with(Vec::new).push(number);
+                for party in [first_party, submitter] {
+                    matches.entry(party).or_insert_with(Vec::new).push(number);
+                }
             }
             for row in first_rows {
                 let notice = self.accept_row(log_index, submitter, &row);
@@ -92,7 +94,8 @@ impl Market {
                 events.push((row.terms.counterparty.into(), Event::CounterpartySubmitted(notice)));
                 rows.push(Row::Terms(row));
             }
-            events.extend(matches.into_iter().map(|(member, trades)| {
+            events.extend(matches.into_iter().map(|(member, mut trades)| {
+                trades.sort();
                 (member.into(), Event::MatchChanged { trades, is_matched: true })
             }));
             if !rows.is_empty() {

@@ -180,10 +180,15 @@ impl Generator {
         let outcome = Outcome::Applied(Receipt::Rows(RowResults::new(first_number, &results)));
         let record = Box::new(RecordedCommand { index_in_entry: 0, command, outcome });
         events.insert(position, (submitter.into(), Event::CommandRecorded(record)));
-        if self.draw_irregularity() {
-            let notice = Event::MatchChanged { trades: vec![first_number], is_matched: true };
-            events.push((self.draw_member().into(), notice));
-        }
+        let duplicates = results.iter().filter_map(|result| match result {
+            RowResult::Duplicate(number) if !self.draw_irregularity() => Some(*number),
+            _ => None,
+        });
+        let mut trades: Vec<_> = duplicates.collect();
+        trades.sort();
+        let receiver = if self.draw_irregularity() { self.draw_member() } else { submitter };
+        let notice = Event::MatchChanged { trades, is_matched: !self.draw_irregularity() };
+        events.push((receiver.into(), notice));
     }
 
     fn push_group(&mut self, row_count: u32, events: &mut EntryEvents) {

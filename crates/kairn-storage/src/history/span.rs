@@ -72,6 +72,16 @@ struct ReceivedTrade {
     row_offset: u32,
 }
 
+/// Locates an accepted row without its group, which would be another cache miss.
+#[derive(Clone, Copy)]
+struct RowPosition {
+    /// Both are in the `bytes` of the submitter's stream.
+    row_offset: u32,
+    prefix_offset: u32,
+    submitter: MemberId,
+    prefix_length: u8,
+}
+
 /// An accepted row in a span.
 #[derive(Clone, Copy)]
 pub(super) struct RowReference<'a> {
@@ -83,6 +93,14 @@ pub(super) struct RowReference<'a> {
 }
 
 impl<'a> RowReference<'a> {
+    #[inline(always)]
+    pub fn prefetch_bytes(&self) {
+        [0, 56].into_iter().for_each(|offset| prefetch_line(self.bytes, offset));
+        if !self.id_prefix.is_empty() {
+            prefetch_line(self.id_prefix, 0);
+        }
+    }
+
     #[inline(always)]
     pub fn read_row(&self) -> TermsRow<'a> {
         let input = &mut { self.bytes };
@@ -132,6 +150,8 @@ pub(super) struct Span {
     pub groups: Vec<Group>,
     /// The first number and the first ordinal of each sequence of trades with consecutive numbers.
     number_runs: Vec<(u64, u32)>,
+    /// Those of the last trades, as far back as they are in `RowGroup` values.
+    row_positions: Vec<RowPosition>,
     /// The memory of its contents.
     pub byte_count: usize,
     /// Set if this is the last span of that batch's chunk.
@@ -168,7 +188,9 @@ impl Span {
             recycle_buffer(received);
         }
         recycle_buffer(&mut self.groups);
-        Self { streams: self.streams, groups: self.groups, ..Self::default() }
+        recycle_buffer(&mut self.row_positions);
+        let Self { streams, groups, row_positions, .. } = self;
+        Self { streams, groups, row_positions, ..Self::default() }
     }
 
     pub(super) fn start_after(self, after_index: LogIndex) -> Self {
@@ -220,6 +242,11 @@ impl Span {
     fn add_group(&mut self, log_index: LogIndex, group: &RecordedGroup, event: Range<u32>) {
         let (first_ordinal, group_index) = (self.count_trades(), self.groups.len() as u32);
         let (mut ordinal, TradeNumber(first_number)) = (first_ordinal, group.get_first_number());
+        let prefix_start = event.start + get_offset(group.event, group.id_prefix) as u32;
+        let is_row_group = matches!(group.results, GroupResults::Rows(_));
+        if !is_row_group {
+            self.row_positions.clear();
+        }
         let is_regular = group.visit_accepted_rows(|AcceptedRow { row, offset, notice }| {
             assert!(
                 group.id_prefix.len() + row.id_suffix.len() <= MAX_TRADE_ID_BYTES
@@ -233,6 +260,16 @@ impl Span {
             reserve_items(received, 1);
             prefetch_line(received, size_of_val(&received[..]) + 64);
             received.push(ReceivedTrade { ordinal, group_and_flag, row_offset });
+            if is_row_group {
+                let (submitter, prefix_length) = (group.submitter, group.id_prefix.len() as u8);
+                reserve_items(&mut self.row_positions, 1);
+                self.row_positions.push(RowPosition {
+                    row_offset,
+                    prefix_offset: prefix_start,
+                    submitter,
+                    prefix_length,
+                });
+            }
             ordinal += 1;
         });
         let last_run = self.number_runs.last();
@@ -241,20 +278,20 @@ impl Span {
             assert!(next_number < Some(first_number), "trade number {first_number} is repeated");
             self.number_runs.push((first_number, first_ordinal));
         }
-        let prefix_start = event.start + get_offset(group.event, group.id_prefix) as u32;
         self.groups.push(Group {
             log_index,
             first_number,
             ordinals: first_ordinal..ordinal,
             submitter: group.submitter,
             date: group.date,
-            is_row_group: matches!(group.results, GroupResults::Rows(_)),
+            is_row_group,
             is_regular,
             event,
             id_prefix: prefix_start..prefix_start + group.id_prefix.len() as u32,
         });
-        self.byte_count +=
-            size_of::<Group>() + (ordinal - first_ordinal) as usize * size_of::<ReceivedTrade>();
+        let trade_bytes =
+            size_of::<ReceivedTrade>() + usize::from(is_row_group) * size_of::<RowPosition>();
+        self.byte_count += size_of::<Group>() + (ordinal - first_ordinal) as usize * trade_bytes;
     }
 
     #[inline(always)]
@@ -286,25 +323,38 @@ impl Span {
         (group, reference)
     }
 
-    /// Returns whether the span has a trade whose number is at most `number`.
+    /// Returns the number of the first trade.
     #[inline]
-    pub(super) fn starts_before(&self, number: TradeNumber) -> bool {
-        self.number_runs.first().is_some_and(|(first_number, _)| *first_number <= number.0)
+    pub(super) fn get_first_number(&self) -> Option<u64> {
+        self.number_runs.first().map(|(first_number, _)| *first_number)
     }
 
-    /// Returns the trade `number`, if another member submitted it to `receiver` in this span.
+    /// Returns the ordinal of the trade `number`, if [`Self::get_row`] has it, and starts to load its position.
     #[inline]
-    pub(super) fn find_received_trade(
-        &self,
-        receiver: MemberId,
-        TradeNumber(number): TradeNumber,
-    ) -> Option<RowReference<'_>> {
-        let (first_number, first_ordinal) = self.number_runs.iter().rfind(|it| it.0 <= number)?;
+    pub(super) fn prefetch_trade(&self, TradeNumber(number): TradeNumber) -> Option<u32> {
+        let run_index = self.number_runs.partition_point(|run| run.0 <= number).checked_sub(1)?;
+        let (first_number, first_ordinal) = self.number_runs[run_index];
         let ordinal = first_ordinal.checked_add((number - first_number).try_into().ok()?)?;
-        let received = &self.streams.get(StreamId::from(receiver).to_index())?.received;
-        let index = received.binary_search_by_key(&ordinal, |trade| trade.ordinal).ok()?;
-        let (group, reference) = self.locate_row(&received[index]);
-        (group.get_number(ordinal) == number).then_some(reference)
+        let end = self.number_runs.get(run_index + 1).map_or(self.count_trades(), |run| run.1);
+        let index = ordinal.checked_sub(self.count_trades() - self.row_positions.len() as u32)?;
+        (ordinal < end).then_some(())?;
+        prefetch_line(&self.row_positions[index as usize..], 0);
+        Some(ordinal)
+    }
+
+    /// `ordinal` is from [`Self::prefetch_trade`].
+    #[inline]
+    pub(super) fn get_row(&self, ordinal: u32) -> RowReference<'_> {
+        let index = self.row_positions.len() - (self.count_trades() - ordinal) as usize;
+        let RowPosition { row_offset, prefix_offset, submitter, prefix_length } =
+            self.row_positions[index];
+        let bytes = &self.streams[StreamId::from(submitter).to_index()].bytes;
+        RowReference {
+            submitter,
+            is_in_row_group: true,
+            id_prefix: &bytes[prefix_offset as usize..][..prefix_length.into()],
+            bytes: &bytes[row_offset as usize..],
+        }
     }
 
     /// Returns the events of `stream` after `after_index`, without the derived ones.
@@ -395,8 +445,7 @@ impl Span {
     ) -> Option<()> {
         while let Some(trade) = trades.first().filter(|trade| trade.ordinal < end_ordinal) {
             if let Some((_, row)) = trades.get(PREFETCH_TRADES).map(|it| self.locate_row(it)) {
-                [0, 32].into_iter().for_each(|offset| prefetch_line(row.bytes, offset));
-                prefetch_line(row.id_prefix, 0);
+                row.prefetch_bytes();
             }
             self.write_trade(trade, writer.begin_frame(self.locate_row(trade).0.log_index)?);
             *trades = &trades[1..];

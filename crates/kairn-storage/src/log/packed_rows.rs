@@ -89,9 +89,9 @@ impl Packer<'_> {
             // The decoder cannot read a prefix that it has not yet written.
             self.prefixes.get_prefix(*slot, &self.record[..range.start]) == id.first_chunk()
         });
-        let flags = row.row.terms.side as u64 * SELL_FLAG
-            | u64::from(numbers.is_none()) * EXTENDED_FLAG
-            | u64::from(known_slot.is_some()) * KNOWN_PREFIX_FLAG;
+        let flags = (row.row.terms.side as u64 * SELL_FLAG)
+            | (u64::from(numbers.is_none()) * EXTENDED_FLAG)
+            | (u64::from(known_slot.is_some()) * KNOWN_PREFIX_FLAG);
         let (slot_bits, stored_id) =
             if known_slot.is_some() { (SLOT_BITS, &id[PREFIX_BYTES..]) } else { (0, id) };
         let start = self.bits.position;

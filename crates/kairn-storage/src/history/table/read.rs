@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     CHECKSUM_BYTES, Directory, MAX_DATE_AND_VARIANT_BITS, MAX_EARLIER_TABLES, RowVariant, Run,
     count_variant_bits, get_member_bits,
+    match_notice::MatchNotices,
     row_format::RowDecoder,
     row_group::{self, ROW_GROUP_MARKER, TradeSource},
 };
@@ -362,15 +363,19 @@ impl<'a> TableReader<'a> {
         &self,
         mut body: &[u8],
         trades: &mut MemberTrades,
+        notices: &mut MatchNotices,
         output: &mut Vec<u8>,
     ) -> Option<()> {
+        if let (false, [0, body @ ..]) = (self.variants.is_empty(), body) {
+            return notices.write_event(body, output);
+        }
         output.extend_from_slice(read_bytes(&mut body)?);
         if body.is_empty() {
             return Some(());
         }
         let (prefix_length, mut id) = (read_varint(&mut body)? as usize, [0; _]);
         if let Some(prefix_length) = prefix_length.checked_sub(ROW_GROUP_MARKER) {
-            return row_group::write_event(body, prefix_length, trades, output);
+            return row_group::write_event(body, prefix_length, trades, notices, output);
         }
         let submitted = &mut trades.submitted;
         self.decode_row(submitted.first()?, &mut id)?;
@@ -403,6 +408,7 @@ impl<'a> TableReader<'a> {
             .map(|rows| &rows[rows.partition_point(|row| row.ordinal < first_ordinal)..]);
         let mut trades = MemberTrades { reader: self, submitted, received };
         let mut received = (received_rows, 0);
+        let mut notices = MatchNotices::new(self.directory.runs[0].first_number);
         let mut writer = PageWriter::new(page, max_bytes);
         writer.reserve_trades(received.0.len() + submitted.len() / 2);
         let (mut log_index, mut ordinal, mut event) = (0u64, 0u64, Vec::new());
@@ -418,7 +424,7 @@ impl<'a> TableReader<'a> {
                 return Some(false);
             };
             event.clear();
-            self.write_event(body, &mut trades, &mut event)?;
+            self.write_event(body, &mut trades, &mut notices, &mut event)?;
             write_frame(log_index, &event, output);
         }
         let end_ordinal = u32::MAX.into();

@@ -4,7 +4,7 @@
 //! a body of bytes that starts with a literal. For a `TradeGroup` the literal ends at the id prefix,
 //! and is followed by the prefix's length and by pairs: a literal, and a count of accepted rows
 //! shifted left by one. The low bit is set if those rows are in the literal. A `RowGroup` has the
-//! body of [`super::row_group`].
+//! body of [`super::row_group`], and the notice of a match that of [`super::match_notice`].
 //!
 //! In format 3, one byte precedes the events: the number of tables to whose trades they refer, counting
 //! back from their own.
@@ -13,7 +13,7 @@ use std::{ops::Range, sync::Arc};
 
 use kairn_protocol::{StreamId, TradeAcks};
 
-use super::{has_row_groups, row_group::RowGroupWriter};
+use super::{has_row_groups, match_notice::MatchNotices, row_group::RowGroupWriter};
 use crate::{
     history::{
         group::{GroupResults, GroupRow, RecordedGroup},
@@ -26,6 +26,7 @@ pub(in crate::history) struct ResidualWriter<'a> {
     spans: &'a [Arc<Span>],
     is_format_3: bool,
     row_groups: RowGroupWriter<'a>,
+    notices: MatchNotices,
     body: Vec<u8>,
 }
 
@@ -36,24 +37,30 @@ impl<'a> ResidualWriter<'a> {
         earlier_tables: impl Iterator<Item = &'a [Arc<Span>]>,
     ) -> Self {
         let row_groups = RowGroupWriter::new(std::iter::once(spans).chain(earlier_tables));
-        Self { spans, is_format_3: has_row_groups(spans), row_groups, body: Vec::new() }
+        let first_number = spans.iter().find_map(|span| span.get_first_number());
+        let notices = MatchNotices::new(first_number.expect("a table has a trade"));
+        Self { spans, is_format_3: has_row_groups(spans), row_groups, notices, body: Vec::new() }
     }
 
     /// Replaces `residual` with that of `stream`. Returns whether the stream has any event.
     pub fn write_residual(&mut self, stream: StreamId, residual: &mut Vec<u8>) -> bool {
-        let Self { spans, is_format_3, row_groups, body } = self;
+        let Self { spans, is_format_3, row_groups, notices, body } = self;
         residual.clear();
         residual.extend(is_format_3.then_some(0));
         let (mut last_index, mut last_ordinal, mut first_ordinal) = (0, 0, 0);
         for span in *spans {
             for event in span.iter_events(stream, 0) {
                 body.clear();
+                if event.log_index != last_index {
+                    notices.clear_duplicates();
+                }
                 match event.group.map(|group| (span.parse_group(group), group.is_regular)) {
+                    None if *is_format_3 && notices.write_body(event.bytes, body).is_some() => {}
                     None => write_bytes(event.bytes, body),
                     Some((group, is_regular)) => match &group.results {
                         GroupResults::Trades(acks) => write_group(&group, acks, is_regular, body),
                         GroupResults::Rows(results) => {
-                            let table_count = row_groups.write_body(&group, results, body);
+                            let table_count = row_groups.write_body(&group, results, notices, body);
                             residual[0] = residual[0].max(table_count);
                         }
                     },

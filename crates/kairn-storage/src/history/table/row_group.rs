@@ -14,10 +14,10 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    MatchDigest, Outcome, Receipt, RowResult, RowResults, TradeNumber, TradeRow, TradeTerms,
-    decode, prefetch_line,
+    MatchDigest, Outcome, Receipt, RowResult, RowResults, TradeNumber, TradeRow, TradeTerms, decode,
 };
 
+use super::match_notice::MatchNotices;
 use crate::{
     history::{
         group::RecordedGroup,
@@ -59,8 +59,8 @@ impl RowKind {
 pub(super) struct RowGroupWriter<'a> {
     /// The spans with trades, newest first. Each has its table's distance from the current one, plus 1.
     window: Vec<(&'a Span, u8)>,
-    /// For each duplicate of the current group that has terms: the trade that it names.
-    references: Vec<Option<(RowReference<'a>, u8)>>,
+    /// For each duplicate of the current group that has terms: the span, the ordinal and the table of its trade.
+    references: Vec<Option<(&'a Span, u32, u8)>>,
     rows: Vec<u8>,
 }
 
@@ -74,22 +74,21 @@ impl<'a> RowGroupWriter<'a> {
         Self { window: window.collect(), references: Vec::new(), rows: Vec::new() }
     }
 
-    /// Finds the trades that the group repeats. Their rows are scattered, so it loads them together.
+    /// Finds the trades that the group repeats. They are scattered, so each step loads them all together.
     fn find_references(&mut self, group: &RecordedGroup, results: &RowResults) {
         self.references.clear();
         group.visit_rows(results, |row, _, result| {
             if let (EncodedRow::Terms(_), RowResult::Duplicate(number)) = (row, result) {
-                let span = self.window.iter().find(|(span, _)| span.starts_before(number));
-                let reference = span.and_then(|&(span, table_count)| {
-                    Some((span.find_received_trade(group.submitter, number)?, table_count))
-                });
-                if let Some((RowReference { id_prefix, bytes, .. }, _)) = reference {
-                    [0, 56].into_iter().for_each(|offset| prefetch_line(bytes, offset));
-                    prefetch_line(id_prefix, 0);
-                }
-                self.references.push(reference);
+                let is_earlier = |span: &Span| span.get_first_number() <= Some(number.0);
+                let span = self.window.iter().find(|(span, _)| is_earlier(span));
+                self.references.push(span.and_then(|&(span, table_count)| {
+                    Some((span, span.prefetch_trade(number)?, table_count))
+                }));
             }
         });
+        for (span, ordinal, _) in self.references.iter().flatten() {
+            span.get_row(*ordinal).prefetch_bytes();
+        }
     }
 
     /// Appends the body of `group`. Returns the number of tables that it refers to, from the current one.
@@ -97,6 +96,7 @@ impl<'a> RowGroupWriter<'a> {
         &mut self,
         group: &RecordedGroup,
         results: &RowResults,
+        notices: &mut MatchNotices,
         output: &mut Vec<u8>,
     ) -> u8 {
         self.find_references(group, results);
@@ -104,13 +104,17 @@ impl<'a> RowGroupWriter<'a> {
         let (rows, mut references) = (&mut self.rows, self.references.iter());
         let (mut has_derived_prefix, mut max_table_count, mut last_match) = (false, 0, 0);
         rows.clear();
+        notices.clear_duplicates();
         group.visit_rows(results, |row, range, result| {
+            notices.add_result(result);
             match (row, result) {
                 (EncodedRow::Terms(row), RowResult::Accepted { .. } | RowResult::Duplicate(_)) => {
                     let kind = match result {
                         RowResult::Duplicate(_) => (references.next().copied().flatten())
-                            .filter(|(trade, _)| is_repeat(group, &row.row, trade))
-                            .map(|(_, table_count)| (RowKind::Repeated, table_count)),
+                            .filter(|(span, ordinal, _)| {
+                                is_repeat(group, &row.row, &span.get_row(*ordinal))
+                            })
+                            .map(|(.., table_count)| (RowKind::Repeated, table_count)),
                         _ => Some((RowKind::Accepted, 0)),
                     };
                     if let Some((kind, table_count)) = kind.filter(|_| row.is_canonical) {
@@ -160,6 +164,7 @@ fn is_repeat(group: &RecordedGroup, row: &TradeRow, trade: &RowReference) -> boo
     let [[short_prefix, long_suffix], [long_prefix, short_suffix]] = ids;
     let suffix = long_prefix.strip_prefix(short_prefix).and_then(|it| long_suffix.strip_prefix(it));
     suffix == Some(short_suffix)
+        && first.terms.counterparty == group.submitter
         && first.terms.to_trade(trade.submitter, TradeNumber(0)).to_terms(group.submitter)
             == row.terms
 }
@@ -181,6 +186,7 @@ pub(super) fn write_event(
     mut body: &[u8],
     prefix_length: usize,
     trades: &mut impl TradeSource,
+    notices: &mut MatchNotices,
     output: &mut Vec<u8>,
 ) -> Option<()> {
     let body = &mut body;
@@ -190,9 +196,11 @@ pub(super) fn write_event(
     let (mut id, mut last_match) = ([0; _], 0);
     output.extend_from_slice(if is_prefix_missing { id.get(..prefix_length)? } else { prefix? });
     output.extend_from_slice(rows_length?);
+    notices.clear_duplicates();
     for result in results.iter() {
-        let byte = *body.split_off_first()?;
-        let (terms, id_length) = match (RowKind::from_byte(byte), result.ok()?) {
+        let (byte, result) = (*body.split_off_first()?, result.ok()?);
+        notices.add_result(result);
+        let (terms, id_length) = match (RowKind::from_byte(byte), result) {
             (RowKind::Accepted, _) => trades.take_submitted_trade(&mut id)?,
             (RowKind::Repeated, RowResult::Duplicate(number)) => {
                 trades.find_received_trade(number, &mut id)?
