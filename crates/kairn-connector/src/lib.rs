@@ -4,14 +4,21 @@
 //! [`Instruction`] or a [`Rejection`], and [`execute_instructions`] returns an [`Outcome`] for each
 //! instruction. Only the readers and writers know a format.
 
+mod channel;
+mod config;
 pub mod decimal;
 mod execution;
+pub mod fix;
 mod mapping;
 mod model;
+mod monitoring;
+mod process;
 
+pub use config::{ConnectorConfig, MemberApiConfig};
 pub use execution::execute_instructions;
 pub use mapping::{SettlementOptions, TradeFields, TradeMapper, truncate_text};
 pub use model::{
     Cancellation, FileError, InboundMessage, Instruction, NewTrade, Outcome, Rejection,
     RejectionCode, Side, TradeTarget,
 };
+pub use process::run_process;

@@ -17,5 +17,5 @@ pub use histogram::{BucketCounts, Histogram, HistogramFamily};
 pub use hop_stats::{Hop, HopStats, HopTotals};
 pub use metrics::encode_metrics;
 pub use page::{JAVASCRIPT, create_page_routes};
-pub use server::{Server, is_body_timeout};
+pub use server::{Server, is_body_timeout, load_tls_acceptor};
 pub use token::{Token, require_token};

@@ -49,7 +49,7 @@ impl Server {
         table_name: &str,
     ) -> anyhow::Result<Self> {
         config.validate(table_name).map_err(anyhow::Error::msg)?;
-        let tls = config.tls.as_ref().map(load_acceptor).transpose().with_context(|| {
+        let tls = config.tls.as_ref().map(load_tls_acceptor).transpose().with_context(|| {
             format!("cannot load {table_name}.tls.certificate_file and {table_name}.tls.key_file")
         })?;
         let address = config.listen_address;
@@ -90,7 +90,8 @@ impl Server {
     }
 }
 
-fn load_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+/// Refuses a key file that all users can read. A client may offer no ALPN protocol, or HTTP/1.1.
+pub fn load_tls_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let chain =
         CertificateDer::pem_file_iter(&files.certificate_file)?.collect::<Result<_, _>>()?;
     check_secret_mode(&files.key_file)?;
@@ -213,7 +214,7 @@ mod tests {
         let files = TlsConfig { certificate_file, key_file };
         let find_error = |mode| {
             fs::set_permissions(&files.key_file, fs::Permissions::from_mode(mode)).unwrap();
-            load_acceptor(&files).err().map(|error| error.to_string())
+            load_tls_acceptor(&files).err().map(|error| error.to_string())
         };
         assert_eq!(find_error(0o640), None);
         assert!(find_error(0o644).is_some_and(|error| error.contains("mode 644 gives all users")));

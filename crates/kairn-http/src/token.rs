@@ -42,7 +42,8 @@ impl Token {
         Self(Digest::hash_parts("kairn api token", &[text.as_bytes()]))
     }
 
-    fn matches(&self, text: &str) -> bool {
+    /// Compares in constant time.
+    pub fn matches(&self, text: &str) -> bool {
         Self::from_text(text).0.0.ct_eq(&self.0.0).into()
     }
 }

@@ -28,6 +28,8 @@ pub enum Command {
     Gateway(node::NodeArgs),
     /// Run a member node until SIGTERM or SIGINT
     Member(node::NodeArgs),
+    /// Run a member's connector for FIX and ISO 20022 until SIGTERM or SIGINT
+    Connector(node::NodeArgs),
     /// Show each replica's role and progress, and the batches in flight
     Status(status::StatusArgs),
     /// Show a batch's phase, digests and counts
@@ -75,6 +77,7 @@ impl Command {
             Self::Replica(args) => node::run_replica(args),
             Self::Gateway(args) => node::run_gateway(args),
             Self::Member(args) => node::run_member(args),
+            Self::Connector(args) => node::run_connector(args),
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
             Self::Directory(args) => directory::run(args, output),

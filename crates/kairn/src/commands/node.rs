@@ -1,7 +1,8 @@
-//! `kairn replica`, `kairn gateway` and `kairn member`: the long-running nodes.
+//! `kairn replica`, `kairn gateway`, `kairn member` and `kairn connector`: the long-running nodes.
 
 use std::path::PathBuf;
 
+use kairn_connector::ConnectorConfig;
 use kairn_gateway::GatewayConfig;
 use kairn_member::MemberConfig;
 use kairn_replica::ReplicaConfig;
@@ -11,6 +12,11 @@ pub struct NodeArgs {
     /// The node's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+}
+
+pub fn run_connector(args: NodeArgs) -> anyhow::Result<()> {
+    enforce_core_limit()?;
+    kairn_connector::run_process(ConnectorConfig::load(&args.config)?)
 }
 
 pub fn run_gateway(args: NodeArgs) -> anyhow::Result<()> {

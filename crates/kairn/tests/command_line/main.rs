@@ -2,6 +2,7 @@
 
 mod backup;
 mod cluster;
+mod fix_connector;
 mod fixture;
 mod floor;
 mod format_fixtures;
