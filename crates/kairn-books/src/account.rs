@@ -6,8 +6,9 @@ use std::{
 };
 
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Command, Digest, Instruction,
-    LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey, TradeNumber, extend_movements_digest,
+    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Capability, Command, CommandStream,
+    Digest, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey,
+    RequestVersion, Rules, TradeDate, TradeKey, TradeNumber, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +56,7 @@ impl TradeInstructions {
 }
 
 #[derive(Clone, Debug)]
-pub enum AccountChange {
+pub(crate) enum AccountChange {
     Admitted(PublicKey),
     Deposited(Movement),
     /// An applied command of the member or its recovery key, other than a trade group.
@@ -67,6 +68,22 @@ pub enum AccountChange {
         is_own: bool,
     },
     ConflictHeld(TradeNumber),
+    /// The member's own record of a pending trade, and what follows from it for the trade's terms.
+    RecordSet {
+        trade: TradeNumber,
+        record: InstructionRecord,
+        is_held: bool,
+        is_disputing: bool,
+    },
+    IdRecordSet((TradeDate, TradeKey), Option<InstructionRecord>),
+    /// The ledger no longer accepts the dates before this one.
+    IdRecordsExpired(TradeDate),
+    SequenceRecorded(u64),
+    /// A `Revoke` cancelled this amount.
+    CapRevoked(AssetAmount, RequestVersion),
+    /// Rules 6 apply from this batch, and the member's trades are parked until it has reported them.
+    EligibilityActivated(MemberId, BatchId),
+    AvailabilityChanged(MemberId, bool),
     RequestKeysActivated,
     PermissionsReset,
     SuspensionChanged(bool),
@@ -75,7 +92,8 @@ pub enum AccountChange {
 
 #[derive(Clone, Copy, Debug)]
 pub struct CommandOrigin {
-    pub sequence: u64,
+    /// Before rules 6, it is the sequence.
+    pub version: RequestVersion,
     pub request_key: Option<RequestKey>,
     /// The checkpoint's cursor when the command applied.
     pub checkpoint_cursor: LogIndex,
@@ -86,7 +104,7 @@ pub struct CommandOrigin {
 pub struct AccountExtension {
     /// Whether commands follow rules 4 or later, which also enforce the funding switch.
     pub(crate) has_ledger_request_keys: bool,
-    /// The sequence of the command that last set the funding switch.
+    /// The version of the command that last set the funding switch.
     pub(crate) switch_sequence: u64,
     /// The batches of `authorisations` that the funding policy authorised.
     pub(crate) automatic_batches: BTreeSet<BatchId>,
@@ -94,6 +112,25 @@ pub struct AccountExtension {
     pub(crate) policy_holds: Arc<BTreeMap<TradeNumber, LogIndex>>,
     /// The trades that a conflicting submission of the member has held since their last release.
     pub(crate) conflict_holds: Arc<BTreeSet<TradeNumber>>,
+}
+
+/// The fields that rules 6 added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CurrentAccount {
+    /// The member's own records of pending trades.
+    pub records: Arc<BTreeMap<TradeNumber, InstructionRecord>>,
+    /// Its records of ids that are not accepted yet.
+    pub id_records: Arc<BTreeMap<(TradeDate, TradeKey), InstructionRecord>>,
+    pub default_agreement: AgreementLimit,
+    /// The last `AvailabilityChanged` of each member. The activation makes each known member unavailable.
+    pub availability: BTreeMap<MemberId, bool>,
+    /// Whether the genesis has rules 6, so that no member has to report them.
+    pub is_genesis_current: bool,
+    /// The first batch of rules 6, if the stream has their activation.
+    pub activation_batch: Option<BatchId>,
+    /// The highest recorded sequence, by [`CommandStream`].
+    pub last_sequences: [Option<u64>; 2],
+    highest_increase_version: RequestVersion,
 }
 
 /// What a verified statement does to the account.
@@ -104,7 +141,7 @@ pub struct BatchEffects {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Account {
+pub(crate) struct Account {
     /// `None` before admission.
     pub signing_key: Option<PublicKey>,
     pub is_suspended: bool,
@@ -131,10 +168,31 @@ pub struct Account {
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
     pub extension: AccountExtension,
+    /// Format 2 ends before it; see [`with_current`].
+    #[serde(skip)]
+    pub current: CurrentAccount,
+}
+
+/// The encoding of a whole [`Account`].
+pub(crate) mod with_current {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(account: &Account, serializer: S) -> Result<S::Ok, S::Error> {
+        (account, &account.current).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Account, D::Error> {
+        Deserialize::deserialize(deserializer)
+            .map(|(account, current)| Account { current, ..account })
+    }
 }
 
 impl Account {
-    pub fn new(has_ledger_request_keys: bool) -> Self {
+    pub fn new(genesis_rules: Rules) -> Self {
+        let has_ledger_request_keys = genesis_rules.has(Capability::RequestKeys);
+        let is_genesis_current = genesis_rules.has(Capability::EligibleTrades);
         Self {
             signing_key: None,
             is_suspended: false,
@@ -151,6 +209,7 @@ impl Account {
             movements_digest: None,
             deferred_effects: BTreeMap::new(),
             extension: AccountExtension { has_ledger_request_keys, ..AccountExtension::default() },
+            current: CurrentAccount { is_genesis_current, ..CurrentAccount::default() },
         }
     }
 
@@ -167,6 +226,41 @@ impl Account {
             AccountChange::ConflictHeld(trade) => {
                 self.apply_instruction(*trade, Instruction::Hold, true);
                 Arc::make_mut(&mut self.extension.conflict_holds).insert(*trade);
+            }
+            &AccountChange::RecordSet { trade, record, is_held, is_disputing } => {
+                self.set_record(trade, record, is_held, is_disputing)
+            }
+            AccountChange::IdRecordSet(id, record) => {
+                let records = Arc::make_mut(&mut self.current.id_records);
+                match record {
+                    Some(record) => records.insert(*id, *record),
+                    None => records.remove(id),
+                };
+            }
+            AccountChange::IdRecordsExpired(floor) => {
+                Arc::make_mut(&mut self.current.id_records).retain(|(date, _), _| date >= floor)
+            }
+            AccountChange::SequenceRecorded(sequence) => {
+                let stream = CommandStream::from_sequence(*sequence);
+                let last = &mut self.current.last_sequences[stream as usize];
+                *last = Some(*sequence).max(*last);
+            }
+            &AccountChange::CapRevoked(AssetAmount { asset, amount }, version) => {
+                // Only a delayed revocation leaves a part of the cap: the increases that followed it.
+                let is_delayed = version < self.current.highest_increase_version;
+                let kept_amount = self.standing_caps.get(asset).saturating_sub(amount);
+                self.standing_caps.set(asset, if is_delayed { kept_amount } else { 0 });
+            }
+            AccountChange::EligibilityActivated(member, batch_id) => {
+                self.current.activation_batch = Some(*batch_id);
+                // Ids are consecutive, so all these members were admitted under the earlier rules.
+                let last_member = self.agreements.keys().fold(member, Ord::max);
+                self.current
+                    .availability
+                    .extend((0..=last_member.0).map(|id| (MemberId(id), false)));
+            }
+            AccountChange::AvailabilityChanged(member, is_available) => {
+                self.current.availability.insert(*member, *is_available);
             }
             AccountChange::RequestKeysActivated => self.activate_request_keys(),
             AccountChange::PermissionsReset => {
@@ -204,13 +298,16 @@ impl Account {
         match command {
             Command::SetAgreements(agreements) => {
                 self.agreements.extend(agreements.iter().map(|item| (item.submitter, item.limit)));
-                self.agreements.retain(|_, limit| *limit != AgreementLimit::Revoked);
+            }
+            Command::SetDefaultAgreement(limit) => {
+                self.current.default_agreement = limit.to_matched()
             }
             Command::Authorise(increments) => {
+                let highest_version = &mut self.current.highest_increase_version;
+                *highest_version = origin.version.max(*highest_version);
                 self.standing_caps
                     .update_each(increments, |item, cap| Ok(cap.saturating_add(item.amount)))?;
             }
-            Command::Revoke { asset } => self.standing_caps.set(*asset, 0),
             Command::AuthoriseBatch(authorisation) => {
                 self.authorisations.insert(authorisation.batch_id, authorisation.clone());
                 match origin.request_key {
@@ -234,7 +331,7 @@ impl Account {
             }
             Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
             Command::ReportFundingEnabled { is_enabled } => {
-                self.set_funding_switch(*is_enabled, origin.sequence)
+                self.set_funding_switch(*is_enabled, origin.version.0)
             }
             // A member that was admitted after the activation has no other sign of it.
             Command::ClaimEpoch { .. } => self.activate_request_keys(),
@@ -284,6 +381,28 @@ impl Account {
         }
     }
 
+    fn set_record(
+        &mut self,
+        trade: TradeNumber,
+        record: InstructionRecord,
+        is_held: bool,
+        is_disputing: bool,
+    ) {
+        Arc::make_mut(&mut self.current.records).insert(trade, record);
+        let own = &mut self.get_instructions_mut(trade).own;
+        own.is_held = is_held;
+        own.is_cancel_requested |= record.is_cancel_requested();
+        let AccountExtension { conflict_holds, policy_holds, .. } = &mut self.extension;
+        if is_disputing {
+            Arc::make_mut(conflict_holds).insert(trade);
+        } else if conflict_holds.contains(&trade) {
+            Arc::make_mut(conflict_holds).remove(&trade);
+        }
+        if policy_holds.contains_key(&trade) {
+            Arc::make_mut(policy_holds).remove(&trade);
+        }
+    }
+
     fn get_instructions_mut(&mut self, trade: TradeNumber) -> &mut TradeInstructions {
         self.instructed_numbers.push(trade);
         Arc::make_mut(&mut self.instructions).entry(trade).or_default()
@@ -307,6 +426,7 @@ impl Account {
         );
         for number in numbers.iter().filter(|number| !is_pending(**number)) {
             Arc::make_mut(&mut self.instructions).remove(number);
+            Arc::make_mut(&mut self.current.records).remove(number);
             Arc::make_mut(&mut self.extension.conflict_holds).remove(number);
             Arc::make_mut(&mut self.extension.policy_holds).remove(number);
         }

@@ -6,11 +6,15 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use kairn_protocol::{BacklogSummary, BatchId, FundingCall, RollReason, TradeNumber};
+use kairn_protocol::{
+    BacklogSummary, BatchId, FundingCall, RollReason, Side, TradeNumber, TradeTerms,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Books, BooksError, PendingTrade, TradeLocation,
+use crate::{
+    PendingTrade,
+    key_index::KeyIndex,
+    legacy::carried::get_carried,
     net::{Net, NetTotals},
     outcomes::Outcomes,
     trade_table::TradeTable,
@@ -27,6 +31,18 @@ pub(crate) struct BacklogNets {
     /// The carried trades that rolled for the member's own lack of cover.
     pub uncovered: NetTotals,
     pub summary: BacklogSummary,
+    /// The sum of [`get_waiting_payment`].
+    pub waiting_payments: u128,
+}
+
+pub(crate) fn is_shortage(reason: RollReason) -> bool {
+    reason.is_own_shortage() || reason.is_counterparty_shortage()
+}
+
+/// Returns the amount of a purchase that last rolled for lack of cover, and otherwise 0.
+#[inline]
+pub(crate) fn get_waiting_payment(terms: &TradeTerms, reason: Option<RollReason>) -> u128 {
+    if terms.side == Side::Buy && reason.is_some_and(is_shortage) { terms.amount.into() } else { 0 }
 }
 
 impl Backlog {
@@ -59,10 +75,12 @@ impl Backlog {
 
     pub(crate) fn compute_nets(&self) -> BacklogNets {
         let [mut carried, mut uncovered] = [(); 2].map(|()| Net::default());
-        let mut summary = BacklogSummary::default();
+        let (mut summary, mut waiting_payments) = (BacklogSummary::default(), 0);
         for table in self.iter_tables() {
             for index in table.iter_indexes(|_| true) {
                 summary.add_trade(table.get_number(index), 1);
+                waiting_payments +=
+                    get_waiting_payment(table.get_terms(index), table.get_roll_reason(index));
                 if table.is_carried(index) {
                     carried.add_trade(table.get_terms(index));
                     if table.get_roll_reason(index).is_some_and(RollReason::is_own_shortage) {
@@ -75,7 +93,17 @@ impl Backlog {
             carried: carried.compute_totals(),
             uncovered: uncovered.compute_totals(),
             summary,
+            waiting_payments,
         }
+    }
+
+    pub(crate) fn build_index(&self) -> KeyIndex {
+        let mut index = KeyIndex::default();
+        index.reserve(self.iter_tables().map(TradeTable::pending_count).sum());
+        for PendingTrade { trade, .. } in self.iter_pending() {
+            index.insert(trade.trade_id.compute_key(), trade.number);
+        }
+        index
     }
 
     /// Books the verified `outcomes` of the batch of `call`, which acknowledged `new_trades`.
@@ -84,8 +112,9 @@ impl Backlog {
         call: &FundingCall,
         mut new_trades: TradeTable,
         outcomes: &Outcomes,
+        key_index: &mut KeyIndex,
     ) {
-        if let Some(carried) = &call.carried {
+        if let Some(carried) = get_carried(call) {
             self.set_carried(call.retried.iter(), true);
             self.set_carried(carried.withdrawn.iter(), false);
         }
@@ -93,11 +122,23 @@ impl Backlog {
             let table = self.get_table_mut(rows[0].0).expect("the table was located");
             for (_, index, outcome) in rows {
                 table.set_outcome(*index, outcome.get_roll_reason());
+                if outcome.get_roll_reason().is_none() {
+                    key_index.remove(
+                        table.get_rows().get_id(*index).compute_key(),
+                        table.get_number(*index),
+                    );
+                }
             }
             table.compact();
             if table.pending_count() == 0 {
                 Arc::make_mut(&mut self.0).remove(&rows[0].0);
             }
+        }
+        key_index.shrink();
+        key_index.reserve(outcomes.new_rolled.len());
+        for (index, _) in &outcomes.new_rolled {
+            let key = new_trades.get_rows().get_id(*index).compute_key();
+            key_index.insert(key, new_trades.get_number(*index));
         }
         if !outcomes.new_rolled.is_empty() {
             new_trades.retain_rolled(&outcomes.new_rolled);
@@ -118,38 +159,24 @@ impl Backlog {
     }
 }
 
-impl Books {
-    /// Returns the member's own net of the earlier trades in the batch of `call`.
-    pub(crate) fn net_earlier_trades(&self, call: &FundingCall) -> Result<NetTotals, BooksError> {
-        let joined = self.net_listed_trades(call, call.retried.iter(), false)?;
-        let Some(carried) = &call.carried else { return Ok(joined) };
-        if self.frozen.iter().any(|batch| batch.call.carried.is_some()) {
-            return Err(BooksError::UnexpectedBatch(call.batch_id));
-        }
-        let withdrawn = self.net_listed_trades(call, carried.withdrawn.iter(), true)?;
-        let net = self.backlog_nets.carried.add_totals(1, &joined).add_totals(-1, &withdrawn);
-        if net.summarise() != carried.totals {
-            return Err(BooksError::PositionsMismatch(call.batch_id));
-        }
-        Ok(net)
+/// The encoding of a [`Backlog`] in a checkpoint, which also has the versions of the member's submissions.
+pub(crate) mod with_versions {
+    use kairn_protocol::RequestVersion;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(backlog: &Backlog, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(backlog.0.iter().map(|(id, table)| (id, table, &table.versions)))
     }
 
-    fn net_listed_trades(
-        &self,
-        call: &FundingCall,
-        numbers: impl Iterator<Item = TradeNumber>,
-        were_carried: bool,
-    ) -> Result<NetTotals, BooksError> {
-        let mut net = Net::default();
-        for location in self.locate_trades(numbers) {
-            let TradeLocation { number, table, index } = location?;
-            if table.is_carried(index) != were_carried
-                || (call.carried.is_some() && number.batch_id() > self.checkpoint.settled_batch)
-            {
-                return Err(BooksError::UnexpectedTrade(number));
-            }
-            net.add_trade(table.get_terms(index));
-        }
-        Ok(net.compute_totals())
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Backlog, D::Error> {
+        let tables: Vec<(BatchId, TradeTable, Vec<RequestVersion>)> =
+            Vec::deserialize(deserializer)?;
+        let tables = tables.into_iter().map(|(batch_id, mut table, versions)| {
+            table.versions = Arc::new(versions);
+            (batch_id, Arc::new(table))
+        });
+        Ok(Backlog(Arc::new(tables.collect())))
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, BatchId, Capability, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Rules,
+    AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, Rules,
     TradeDate, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Backlog,
     account::Account,
-    requests::EarlyRequests,
+    calls::CancelledJoin,
+    late_trades::LateTrades,
+    legacy::EarlyRequests,
     shortfalls::{BatchCover, ShortageReasons},
     trade_table::MatchState,
     tried_batches::TriedBatch,
@@ -30,15 +32,34 @@ pub struct Checkpoint {
     pub signers: SignerHistory,
     /// The date of the close of `settled_batch`.
     pub date: TradeDate,
+    #[serde(with = "crate::backlog::with_versions")]
     pub backlog: Backlog,
-    /// Unused. It keeps the position of a field of format 1.
-    reserved: u64,
     pub(crate) shortfalls: Vec<(AssetId, u128)>,
+    #[serde(with = "crate::account::with_current")]
     pub(crate) account: Account,
     pub extension: CheckpointExtension,
 }
 
-/// The fields that format 2 added.
+/// The network's parameters that the books use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub retention_days: u16,
+    pub is_readmission_enabled: bool,
+}
+
+impl From<&Parameters> for Settings {
+    fn from(&Parameters { retention_days, is_readmission_enabled, .. }: &Parameters) -> Self {
+        Self { retention_days, is_readmission_enabled }
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self::from(&Parameters::default())
+    }
+}
+
+/// The fields that are empty before the member's first statement.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CheckpointExtension {
     /// An outbox that ends before this index is an older copy than the checkpoint.
@@ -53,6 +74,10 @@ pub struct CheckpointExtension {
     pub(crate) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
     /// The date and first batch of the first opening with `backlog`, if no statement has changed it since.
     pub(crate) backlog_source: Option<(TradeDate, BatchId)>,
+    pub(crate) late_trades: LateTrades,
+    /// In ascending order of batch and number.
+    pub(crate) cancelled_joins: Vec<CancelledJoin>,
+    pub(crate) settings: Settings,
     /// Present only from rules 4.
     pub(crate) shortage_reasons: Option<ShortageReasons>,
     /// The cover of the last informative batch, if `settled_batch` lacked the backlog or `tried_batches` has
@@ -81,10 +106,12 @@ impl Checkpoint {
             signers: SignerHistory::new(genesis),
             date: TradeDate(0),
             backlog: Backlog::default(),
-            reserved: 0,
             shortfalls: Vec::new(),
-            account: Account::new(Rules::new(genesis.rules_version).has(Capability::RequestKeys)),
-            extension: CheckpointExtension::default(),
+            account: Account::new(Rules::new(genesis.rules_version)),
+            extension: CheckpointExtension {
+                settings: Settings::from(&genesis.parameters),
+                ..CheckpointExtension::default()
+            },
         }
     }
 

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BatchId, Capability, Command, Event, FundingCall, Instruction, LogIndex, Outcome, Principal,
-    Receipt, RecordedCommand, Rules, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId,
-    decode_events,
+    AgreementMode, AssetAmount, Capability, Command, Event, FundingCall, Instruction, LogIndex,
+    Outcome, PayloadParts, Principal, Receipt, RecordedCommand, RequestVersion, Rules,
+    SignedCommand, decode_events,
 };
 
-use super::{
-    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FinishedRequest, FrozenBatch,
-    Movement, account::CommandOrigin, add_positions,
+use crate::{
+    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FinishedRequest, Movement,
+    Observer,
+    account::CommandOrigin,
+    trade_table::{MatchState, NewTrade},
 };
-use crate::Observer;
 
 impl Books {
     /// Applies the encoded events after [`Self::cursor`] up to `through_index`.
@@ -53,9 +54,17 @@ impl Books {
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
                 let trade =
                     BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
-                self.add_trade(&trade)?;
-                self.apply_agreement_mode(log_index, &trade);
+                let match_state = match self.get_agreement_mode(terms.counterparty) {
+                    Some(AgreementMode::Matched) => MatchState::Unmatched,
+                    _ => MatchState::NoRecord,
+                };
+                self.add_trade(&NewTrade::new(&trade, match_state))?;
                 observer.inspect(|observer| observer.on_trade_received(log_index, &trade));
+            }
+            Event::CounterpartySubmitted(notice) => {
+                let trade = self.add_counterparty_trade(&notice)?;
+                observer.inspect(|observer| observer.on_trade_received(log_index, &trade));
+                update.notices.push(notice);
             }
             Event::CommandRecorded(recorded) => {
                 self.apply_recorded_command(log_index, &recorded, update)?;
@@ -67,6 +76,7 @@ impl Books {
                     {
                         self.checkpoint.extension.early_requests.insert_request(log_index, request);
                     }
+                    self.add_change(AccountChange::SequenceRecorded(recorded.command.sequence))?;
                     update.recorded.push(*recorded);
                 }
             }
@@ -80,29 +90,37 @@ impl Books {
                     self.apply_sole_cancellation(trade, false)?;
                 }
             }
-            Event::ConflictHeld { trade } => {
-                self.add_change(AccountChange::ConflictHeld(trade))?;
-            }
-            Event::IdHoldApplied { trade } => {
-                let instruction = Instruction::Hold;
-                self.add_change(AccountChange::Instructed { trade, instruction, is_own: true })?;
-            }
+            Event::ConflictHeld { trade } => self.apply_hold_notice(trade, true)?,
+            Event::IdHoldApplied { trade } => self.apply_hold_notice(trade, false)?,
             Event::MatchChanged { trades, is_matched } => {
                 trades
                     .into_iter()
                     .for_each(|it| self.apply_match_change(log_index, it, is_matched));
             }
-            Event::RulesActivated { version }
-                if Rules::new(version).has(Capability::RequestKeys) =>
-            {
-                self.add_change(AccountChange::RequestKeysActivated)?;
+            Event::RulesActivated { version } => {
+                let (rules, member) = (Rules::new(version), self.checkpoint.member);
+                if rules.has(Capability::RequestKeys) {
+                    self.add_change(AccountChange::RequestKeysActivated)?;
+                }
+                if rules.has(Capability::EligibleTrades)
+                    && self.account.current.activation_batch.is_none()
+                {
+                    self.add_change(AccountChange::EligibilityActivated(
+                        member,
+                        self.collecting_batch,
+                    ))?;
+                    update.has_epoch_changed = true;
+                }
+            }
+            Event::AvailabilityChanged { member, is_available } => {
+                self.add_change(AccountChange::AvailabilityChanged(member, is_available))?
             }
             Event::EpochBegan(_) => update.has_epoch_changed = true,
             Event::PermissionsReset => {
                 self.add_change(AccountChange::PermissionsReset)?;
                 update.has_funding_changed = true;
             }
-            Event::RulesActivated { .. } | Event::PauseChanged { .. } => {}
+            Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
             }
@@ -137,9 +155,6 @@ impl Books {
             | Event::DateReported(_) => {
                 return Err(BooksError::UnexpectedEvent("it belongs to the network stream"));
             }
-            Event::CounterpartySubmitted(_) | Event::AvailabilityChanged { .. } => {
-                return Err(BooksError::UnexpectedEvent("it needs later rules"));
-            }
         }
         Ok(())
     }
@@ -151,16 +166,19 @@ impl Books {
     }
 
     #[inline]
-    fn add_trade(&mut self, trade: &BookedTrade) -> Result<(), BooksError> {
+    pub(crate) fn add_trade(&mut self, new: &NewTrade) -> Result<(), BooksError> {
+        let trade = new.trade;
         if trade.number.batch_id() != self.collecting_batch
             || Some(trade.number) <= self.collecting.trades.last_number()
         {
             return Err(BooksError::UnexpectedTrade(trade.number));
         }
-        self.collecting.trades.push(trade);
+        let key = trade.trade_id.compute_key();
+        self.collecting.trades.push(new);
+        self.collecting.key_index.insert(key, trade.number);
         trade.add_to_hasher(&mut self.collecting.trade_hasher);
         self.collecting.net.add_trade(&trade.terms);
-        Ok(())
+        self.move_id_record((trade.trade_date, key), trade.number)
     }
 
     fn apply_recorded_command(
@@ -169,20 +187,27 @@ impl Books {
         recorded: &RecordedCommand,
         update: &mut BooksUpdate,
     ) -> Result<(), BooksError> {
+        self.row_instructions.clear();
         let RecordedCommand { command: signed, outcome: Outcome::Applied(receipt), .. } = recorded
         else {
             return Ok(());
         };
         let SignedCommand { signer, sequence, ref signature, .. } = *signed;
-        let (command, request_key) = signed.decode_payload()?;
+        let PayloadParts { command, request_key, version, .. } = signed.decode_parts()?;
+        let version = version.unwrap_or(RequestVersion(sequence));
         let is_recovery = signer == Principal::Recovery(self.checkpoint.member);
         match (&command, receipt) {
             // The signature of a group is not verified: the certified call digest covers its
             // trades.
             (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-                return self.add_group(log_index, group, acks, sequence);
+                return self.add_legacy_group(log_index, group, acks, sequence);
             }
-            (Command::SubmitTrades(_), _) => return Err(BooksError::OutcomeMismatch(sequence)),
+            (Command::SubmitRows(group), Receipt::Rows(results)) => {
+                return self.apply_rows(log_index, group, results, sequence);
+            }
+            (Command::SubmitTrades(_) | Command::SubmitRows(_), _) => {
+                return Err(BooksError::OutcomeMismatch(sequence));
+            }
             // The node does not know the recovery key. `RecoverKey` only reduces authorisations.
             (Command::RecoverKey { .. }, _) if is_recovery => {}
             _ if is_recovery => return Ok(()),
@@ -193,103 +218,27 @@ impl Books {
                 }
             }
         }
-        match command {
-            Command::Cancel { trade } => self.apply_sole_cancellation(trade, true)?,
-            Command::Instruct { instruction, trades } => {
-                return receipt.select_instructed(&trades).try_for_each(|trade| {
-                    if instruction == Instruction::Cancel {
-                        self.apply_sole_cancellation(trade, true)?;
-                    }
-                    self.add_change(AccountChange::Instructed { trade, instruction, is_own: true })
-                });
+        match (&command, receipt) {
+            (Command::InstructTrades(items), Receipt::InstructionOutcomes(outcomes))
+                if items.len() == outcomes.len() =>
+            {
+                return self.apply_instructions(items, outcomes, version);
             }
-            Command::ClaimEpoch { .. } => update.has_epoch_changed = true,
-            Command::ReportFundingEnabled { .. } | Command::SetAgreements(_) => {
+            (&Command::Revoke { asset }, &Receipt::Revoked { amount }) => {
+                let revoked = AssetAmount { asset, amount };
+                return self.add_change(AccountChange::CapRevoked(revoked, version));
+            }
+            (Command::InstructTrades(_) | Command::Revoke { .. }, _) => {
+                return Err(BooksError::OutcomeMismatch(sequence));
+            }
+            (Command::ClaimEpoch { .. }, _) => update.has_epoch_changed = true,
+            (Command::ReportFundingEnabled { .. } | Command::SetAgreements(_), _) => {
                 update.has_funding_changed = true
             }
-            _ => {}
+            _ => self.apply_legacy_instruction(&command, receipt)?,
         }
         let origin =
-            CommandOrigin { sequence, request_key, checkpoint_cursor: self.checkpoint.cursor };
+            CommandOrigin { version, request_key, checkpoint_cursor: self.checkpoint.cursor };
         self.add_change(AccountChange::CommandApplied(command, origin))
-    }
-
-    fn add_group(
-        &mut self,
-        log_index: LogIndex,
-        group: &TradeGroup,
-        acks: &TradeAcks,
-        sequence: u64,
-    ) -> Result<(), BooksError> {
-        for (row, ack) in group.iter_rows().zip(acks.iter()) {
-            let row = row?;
-            let (TradeAck::Accepted(number) | TradeAck::Duplicate(number)) = ack else { continue };
-            let trade = BookedTrade {
-                number,
-                trade_date: group.trade_date,
-                trade_id: TradeId::from_parts(&group.id_prefix, row.id_suffix)
-                    .ok_or(BooksError::OutcomeMismatch(sequence))?,
-                terms: row.terms,
-                is_own_submission: true,
-            };
-            match ack {
-                TradeAck::Accepted(_) => self.add_trade(&trade)?,
-                _ => self.mark_own_record(log_index, &trade),
-            }
-        }
-        Ok(())
-    }
-
-    fn freeze_batch(
-        &mut self,
-        freeze_index: LogIndex,
-        call: Arc<FundingCall>,
-    ) -> Result<(), BooksError> {
-        let batch_id = call.batch_id;
-        if batch_id != self.collecting_batch {
-            return Err(BooksError::UnexpectedBatch(batch_id));
-        }
-        let period = std::mem::take(&mut self.collecting);
-        let earlier = self.net_earlier_trades(&call)?;
-        let new_positions = period.net.compute_positions();
-        let positions = add_positions(&new_positions, 1, &earlier.positions);
-        if call.positions != *if call.carried.is_some() { &new_positions } else { &positions } {
-            return Err(BooksError::PositionsMismatch(batch_id));
-        }
-        let full_call = match call.carried {
-            Some(_) => Arc::new(FundingCall { positions, ..FundingCall::clone(&call) }),
-            None => call.clone(),
-        };
-        let call_digest = call.compute_digest(self.checkpoint.member);
-        self.collecting_batch = batch_id.next();
-        self.frozen.push_back(FrozenBatch {
-            period,
-            earlier,
-            full_call,
-            account: self.frozen.is_empty().then(|| self.account.clone()),
-            is_overlapping: !self.frozen.is_empty()
-                || self.last_statement_batch < self.checkpoint.settled_batch,
-            call,
-            call_digest,
-            freeze_index,
-            is_open: true,
-            authorised_cash: None,
-        });
-        Ok(())
-    }
-
-    fn close_funding(&mut self, batch_id: BatchId) -> Result<(), BooksError> {
-        match self.frozen.front_mut() {
-            Some(batch) if batch.call.batch_id == batch_id && batch.is_open => {
-                batch.is_open = false;
-                let authorisation = self.account.authorisations.get(&batch_id);
-                batch.authorised_cash = authorisation.map(|authorisation| authorisation.cash_cap);
-            }
-            _ if self.account.deferred_effects.contains_key(&batch_id) => {
-                self.restore_cover(batch_id)
-            }
-            _ => return Err(BooksError::UnexpectedBatch(batch_id)),
-        }
-        self.add_change(AccountChange::FundingClosed(batch_id))
     }
 }

@@ -16,16 +16,21 @@
 mod account;
 mod amounts;
 mod backlog;
-mod carried_record;
+mod calls;
 mod checkpoint;
 mod error;
 mod events;
+mod instructions;
+mod key_index;
+mod late_trades;
+mod legacy;
 mod matching;
 mod net;
 mod observer;
 mod outcomes;
-mod requests;
+mod parking;
 mod rolled_trades;
+mod rows;
 mod settlement;
 mod shortfalls;
 mod signers;
@@ -34,34 +39,40 @@ mod tried_batches;
 mod verification;
 mod views;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, iter::Peekable, sync::Arc};
 
 pub use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
 pub use amounts::Amounts;
 pub use backlog::Backlog;
-pub use carried_record::CarriedRecord;
+pub use calls::CallState;
 pub use checkpoint::Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
     AssetAmount, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall,
-    Genesis, LogIndex, MemberId, RecordedCommand, RequestKey, Rules, TradeDate, TradeNumber,
+    Genesis, LogIndex, MemberId, Parameters, Position, RecordedCommand, RequestVersion, Rules,
+    SubmissionNotice, TradeDate, TradeNumber,
+};
+pub use late_trades::LateTrade;
+pub use legacy::{
+    CarriedRecord, CheckpointFormat2, FinishedRequest, POLICY_HOLD_KEY, carried::get_carried,
+    to_final_result,
 };
 pub use net::add_positions;
 pub use observer::Observer;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
-pub use requests::{FinishedRequest, to_final_result};
 pub use rolled_trades::{CurrentShortfalls, NetworkConditions, RolledTrades, RolledTradesVersion};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use signers::SignerHistory;
 pub use trade_table::{BookedTrade, PendingTrade, Rows};
 pub use verification::sum_transfers;
-pub use views::CallState;
 
 use self::{
     account::{Account, AccountChange},
     backlog::BacklogNets,
-    carried_record::CarriedRecorder,
+    key_index::KeyIndex,
+    legacy::CarriedRecorder,
     net::{Net, NetTotals},
     shortfalls::BatchCover,
     trade_table::TradeTable,
@@ -71,6 +82,7 @@ use self::{
 #[derive(Debug, Default)]
 struct Period {
     trades: TradeTable,
+    key_index: KeyIndex,
     trade_hasher: BlockHasher,
     net: Net,
     changes: Vec<AccountChange>,
@@ -79,8 +91,12 @@ struct Period {
 #[derive(Debug)]
 struct FrozenBatch {
     period: Period,
-    /// The net of the retried or carried trades.
-    earlier: NetTotals,
+    /// The net of all trades of `period`.
+    accepted_positions: Vec<Position>,
+    /// The sum of the member's payments for the trades in the batch, before receipts.
+    gross_payments: u128,
+    /// The net of the carried trades, if the call is of rules 4 or 5 and has them.
+    carried: Option<NetTotals>,
     /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
     account: Option<Account>,
     /// Whether the batch froze before the previous one settled.
@@ -94,17 +110,14 @@ struct FrozenBatch {
     authorised_cash: Option<u64>,
 }
 
-impl FrozenBatch {
-    /// Returns the sum of the member's payments in the batch, before receipts.
-    fn sum_gross_cash(&self) -> u128 {
-        self.period.net.gross_payments() + self.earlier.gross_payments
-    }
-}
-
 #[derive(Debug)]
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
+    backlog_index: KeyIndex,
+    late_index: KeyIndex,
+    /// The versions of the holds (false) and disputes (true) in the rows of the last group.
+    row_instructions: FxHashMap<(TradeNumber, bool), RequestVersion>,
     /// The cover of the last informative batch.
     last_cover: Option<Arc<BatchCover>>,
     /// The rules of the last statement in the stream.
@@ -126,15 +139,14 @@ pub struct Books {
 #[derive(Debug, Default)]
 pub struct BooksUpdate {
     pub recorded: Vec<RecordedCommand>,
+    /// The trades that counterparties submitted, from rules 6.
+    pub notices: Vec<SubmissionNotice>,
     pub statements: Vec<StatementRecord>,
     pub days: Vec<DayOpening>,
     /// Whether the rules, the history epoch or the member's node epoch changed.
     pub has_epoch_changed: bool,
     pub has_funding_changed: bool,
 }
-
-/// Follows the funding policy's `Hold` commands in their payload. No idempotency key has this digest.
-pub const POLICY_HOLD_KEY: RequestKey = RequestKey { key: Digest::ZERO, request: Digest::ZERO };
 
 /// A verified statement, with the movements since the previous one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -189,6 +201,9 @@ impl Books {
         checkpoint.undo_tail();
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
+            backlog_index: checkpoint.backlog.build_index(),
+            late_index: checkpoint.extension.late_trades.build_index(),
+            row_instructions: FxHashMap::default(),
             last_cover: checkpoint.extension.last_cover.clone(),
             settled_rules: Rules::FIRST,
             last_statement_batch: BatchId(0),
@@ -204,6 +219,11 @@ impl Books {
 
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
+    }
+
+    /// Takes the network's present parameters, which the member's stream lacks.
+    pub fn set_parameters(&mut self, parameters: &Parameters) {
+        self.checkpoint.extension.settings = parameters.into();
     }
 
     /// Drops everything that no certificate confirms, and moves [`Self::cursor`] back.
@@ -242,6 +262,12 @@ impl Books {
         frozen.map(|batch| &mut batch.period.trades).or_else(|| backlog.get_table_mut(batch_id))
     }
 
+    /// Returns the table and the index of a pending trade.
+    fn find_row(&self, number: TradeNumber) -> Option<(&TradeTable, usize)> {
+        let table = self.get_table(number.batch_id())?;
+        Some((table, table.find_pending(number, 0)?))
+    }
+
     /// Finds each of the strictly ascending `numbers` among the pending trades.
     fn locate_trades(
         &self,
@@ -265,6 +291,16 @@ impl Books {
             previous.ok_or(BooksError::UnexpectedTrade(number))
         })
     }
+}
+
+/// Skips the lower of the ascending `numbers`, and returns whether the next is `number`.
+#[inline]
+fn advance_to(
+    numbers: &mut Peekable<impl Iterator<Item = TradeNumber>>,
+    number: TradeNumber,
+) -> bool {
+    while numbers.next_if(|next| *next < number).is_some() {}
+    numbers.peek() == Some(&number)
 }
 
 #[derive(Clone, Copy)]

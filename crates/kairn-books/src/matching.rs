@@ -1,8 +1,18 @@
 //! Tracks which pending trades have an own record, and which wait for a second submission.
 
-use kairn_protocol::{AgreementMode, Instruction, LogIndex, TradeNumber};
+use kairn_protocol::{AgreementMode, Instruction, LogIndex, MemberId, RequestVersion, TradeNumber};
 
-use super::{AccountChange, BookedTrade, Books, BooksError, PendingTrade, trade_table::MatchState};
+use super::{
+    AccountChange, BookedTrade, Books, BooksError, PendingTrade,
+    trade_table::{MatchState, TradeTable},
+};
+
+fn add_own_record(table: &mut TradeTable, index: usize, version: RequestVersion) -> MatchState {
+    if !table.get_match_state(index).has_own_record() {
+        table.set_version(index, version);
+    }
+    MatchState::OwnRecord
+}
 
 impl Books {
     /// Changes the state of a pending trade. The trade may be in the checkpoint before `log_index` is,
@@ -11,12 +21,12 @@ impl Books {
         &mut self,
         log_index: LogIndex,
         number: TradeNumber,
-        change: impl FnOnce(&BookedTrade, MatchState) -> MatchState,
+        change: impl FnOnce(&mut TradeTable, usize, MatchState) -> MatchState,
     ) {
         let Some(table) = self.get_table_mut(number.batch_id()) else { return };
         let Some(index) = table.find_pending(number, 0) else { return };
         let previous = table.get_match_state(index);
-        let state = change(&table.get_pending(index).trade, previous);
+        let state = change(table, index, previous);
         table.set_match_state(index, state);
         if state != previous && number.batch_id() != self.collecting_batch {
             self.checkpoint.extension.match_undo_log.push((log_index, number, previous));
@@ -24,10 +34,34 @@ impl Books {
     }
 
     /// Notes that the member submitted `record`, a duplicate of a trade that may still be pending.
-    pub(crate) fn mark_own_record(&mut self, log_index: LogIndex, record: &BookedTrade) {
-        self.change_match_state(log_index, record.number, |first, state| {
-            let is_match = (BookedTrade { is_own_submission: false, ..*record }) == *first;
-            if is_match { MatchState::OwnRecord } else { state }
+    pub(crate) fn mark_own_record(
+        &mut self,
+        log_index: LogIndex,
+        record: &BookedTrade,
+        version: RequestVersion,
+    ) {
+        let received = BookedTrade { is_own_submission: false, ..*record };
+        self.change_match_state(log_index, record.number, |table, index, state| {
+            match table.get_rows().get_trade(index) == received {
+                true => add_own_record(table, index, version),
+                false => state,
+            }
+        });
+    }
+
+    /// Notes that the member matched a counterparty's trade by its number.
+    pub(crate) fn mark_matched(
+        &mut self,
+        log_index: LogIndex,
+        number: TradeNumber,
+        version: RequestVersion,
+    ) {
+        self.change_match_state(log_index, number, |table, index, state| {
+            if table.is_own_submission(index) {
+                state
+            } else {
+                add_own_record(table, index, version)
+            }
         });
     }
 
@@ -38,21 +72,18 @@ impl Books {
         number: TradeNumber,
         is_matched: bool,
     ) {
-        self.change_match_state(log_index, number, |trade, state| match is_matched {
-            true if trade.is_own_submission => MatchState::OwnRecord,
+        self.change_match_state(log_index, number, |table, index, state| match is_matched {
+            true if table.is_own_submission(index) => MatchState::OwnRecord,
             true => state,
             false if state.has_own_record() => MatchState::UnmatchedWithOwnRecord,
             false => MatchState::Unmatched,
         });
     }
 
-    /// Applies the mode of the agreement that the member signed to a trade that it has just received.
+    /// Returns the mode of the agreement that the member has set for `submitter`, without the default one.
     #[inline]
-    pub(crate) fn apply_agreement_mode(&mut self, log_index: LogIndex, trade: &BookedTrade) {
-        let limit = self.account.agreements.get(&trade.terms.counterparty);
-        if limit.and_then(|limit| limit.get_mode()) == Some(AgreementMode::Matched) {
-            self.apply_match_change(log_index, trade.number, false);
-        }
+    pub(crate) fn get_agreement_mode(&self, submitter: MemberId) -> Option<AgreementMode> {
+        self.account.agreements.get(&submitter)?.get_mode()
     }
 
     /// The submitter's cancellation of an unmatched trade counts for the other party too.

@@ -16,20 +16,27 @@ pub struct Net {
 impl Net {
     #[inline]
     pub fn add_trade(&mut self, terms: &TradeTerms) {
-        let sign = match terms.side {
-            Side::Buy => 1,
-            Side::Sell => -1,
-        };
-        let receipt = -sign * i128::from(terms.amount);
-        self.trade_count += 1;
-        self.cash += receipt;
-        self.gross_payments += receipt.min(0).unsigned_abs();
-        *self.instruments.entry(terms.instrument).or_default() += sign * i128::from(terms.quantity);
+        self.add_terms(terms, 1);
     }
 
-    /// Returns the sum of the member's payments, before receipts.
-    pub fn gross_payments(&self) -> u128 {
-        self.gross_payments
+    /// The trade need not be in the set: the counts wrap, and [`NetTotals::add_totals`] undoes that.
+    #[inline]
+    pub fn remove_trade(&mut self, terms: &TradeTerms) {
+        self.add_terms(terms, -1);
+    }
+
+    #[inline]
+    fn add_terms(&mut self, terms: &TradeTerms, sign: i64) {
+        let (amount, quantity) = (i128::from(terms.amount), i128::from(terms.quantity));
+        let (amount, quantity) = if sign < 0 { (-amount, -quantity) } else { (amount, quantity) };
+        let instrument = self.instruments.entry(terms.instrument).or_default();
+        self.trade_count = self.trade_count.wrapping_add_signed(sign);
+        if terms.side == Side::Buy {
+            self.gross_payments = self.gross_payments.wrapping_add_signed(amount);
+            (self.cash, *instrument) = (self.cash - amount, *instrument + quantity);
+        } else {
+            (self.cash, *instrument) = (self.cash + amount, *instrument - quantity);
+        }
     }
 
     pub fn compute_totals(&self) -> NetTotals {

@@ -16,7 +16,8 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Backlog, Books, PendingTrade, TradeInstructions, TradeTable,
-    shortfalls::{BatchCover, ShortageReasons, is_shortage},
+    backlog::is_shortage,
+    shortfalls::{BatchCover, ShortageReasons},
     tried_batches::TriedBatch,
 };
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_protocol::{Capability, CertifiedStatement, LogIndex, Rules, TradeDate};
 
 use super::{
-    Books, BooksError, BooksUpdate, StatementRecord,
+    AccountChange, Books, BooksError, BooksUpdate, StatementRecord,
     outcomes::{BatchTrades, SettledBatch},
     verification::VerifiedBatch,
 };
@@ -33,10 +33,17 @@ impl Books {
             };
             observer.on_settled(log_index, &SettledBatch { call, certified, statement, trades });
         }
+        self.update_late_trades((verified.statement.batch_id, verified.date), &verified.outcomes);
+        self.update_cancelled_joins(&verified.outcomes);
         let batch = self.frozen.pop_front().expect("the batch was verified");
         let trades = Some(batch.period.trades.share_rows());
         self.backlog_nets = verified.backlog_nets;
-        self.checkpoint.backlog.apply_batch(&batch.call, batch.period.trades, &verified.outcomes);
+        self.checkpoint.backlog.apply_batch(
+            &batch.call,
+            batch.period.trades,
+            &verified.outcomes,
+            &mut self.backlog_index,
+        );
         for account in [&mut verified.frozen_account, &mut verified.account] {
             let listed =
                 verified.statement.retried.iter().chain(verified.statement.cancelled.iter());
@@ -89,10 +96,21 @@ impl Books {
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);
-        let carried = batch.call.carried.as_ref().map(|_| {
-            self.carried_recorder.create_record(date, batch.call.batch_id, batch.earlier.positions)
+        let carried = batch.carried.map(|net| {
+            self.carried_recorder.create_record(date, batch.call.batch_id, net.positions)
         });
         update.statements.push(StatementRecord { date, certified, movements, trades, carried });
-        Ok(())
+        self.expire_id_records()
+    }
+
+    fn expire_id_records(&mut self) -> Result<(), BooksError> {
+        let retention_days = self.checkpoint.extension.settings.retention_days;
+        let floor = TradeDate(self.checkpoint.date.0.saturating_sub(retention_days));
+        match self.account.current.id_records.keys().next() {
+            Some((date, _)) if *date < floor => {
+                self.add_change(AccountChange::IdRecordsExpired(floor))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -89,7 +89,7 @@ impl BatchCover {
             authorisation,
             is_funding_enabled: account.is_funding_enabled,
             has_trimmed_cash_cap: account.extension.automatic_batches.contains(&batch_id)
-                && batch.is_none_or(|it| it.sum_gross_cash() == cash_cap),
+                && batch.is_none_or(|it| it.gross_payments == cash_cap),
         }
     }
 
@@ -165,10 +165,6 @@ impl BatchCover {
     }
 }
 
-pub(crate) fn is_shortage(reason: RollReason) -> bool {
-    reason.is_own_shortage() || reason.is_counterparty_shortage()
-}
-
 pub(crate) fn is_own_shortage(reason: Option<RollReason>) -> bool {
     reason.is_some_and(RollReason::is_own_shortage)
 }
@@ -182,7 +178,7 @@ pub(crate) struct CarryChanges {
 
 impl CarryChanges {
     pub fn new(call: &FundingCall) -> Self {
-        if call.carried.is_some() { Self::with_retried(call) } else { Self::default() }
+        if crate::get_carried(call).is_some() { Self::with_retried(call) } else { Self::default() }
     }
 
     /// Like [`Self::new`], but the trades that a batch retries before rules 4 count as joined.

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{BlockHasher, RollReason, TradeDate, TradeId, TradeNumber, TradeTerms};
+use kairn_protocol::{
+    BlockHasher, OptionalTerms, RequestVersion, RollReason, TaggedFields, TradeDate, TradeId,
+    TradeNumber, TradeTerms, decode, encode_into,
+};
 use serde::{Deserialize, Serialize};
 
 /// An acknowledged trade to which the member is a party.
@@ -53,16 +56,38 @@ impl MatchState {
     }
 }
 
+/// A trade that a batch has just accepted.
+pub(crate) struct NewTrade<'a> {
+    pub trade: &'a BookedTrade,
+    pub optional_terms: Option<&'a OptionalTerms>,
+    pub match_state: MatchState,
+    /// That of the member's row, if it is the submitter.
+    pub version: RequestVersion,
+}
+
+impl<'a> NewTrade<'a> {
+    #[inline]
+    pub fn new(trade: &'a BookedTrade, match_state: MatchState) -> Self {
+        Self { trade, optional_terms: None, match_state, version: RequestVersion(0) }
+    }
+}
+
+const OWN_SUBMISSION_FLAG: u8 = 1;
+/// The trade id is followed by a zero byte, and by the encoded [`OptionalTerms`].
+const OPTIONAL_TERMS_FLAG: u8 = 2;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Row {
     number: TradeNumber,
     terms: TradeTerms,
-    /// The offset in `Rows::trade_ids` at which the trade id ends.
+    /// The offset in `Rows::trade_ids` at which the trade id and its optional terms end.
     id_end: u64,
     trade_date: TradeDate,
-    is_own_submission: bool,
+    /// Formats 1 and 2 stored a boolean, which has the encoding of the first flag.
+    flags: u8,
 }
 
+/// Trades in ascending order of number.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rows {
     rows: Vec<Row>,
@@ -89,11 +114,61 @@ impl Rows {
 
     #[inline]
     pub fn get_trade(&self, index: usize) -> BookedTrade {
-        let Row { number, terms, id_end, trade_date, is_own_submission } = self.rows[index];
+        let Row { number, terms, trade_date, flags, .. } = self.rows[index];
+        let is_own_submission = flags & OWN_SUBMISSION_FLAG != 0;
+        BookedTrade { number, trade_date, trade_id: self.get_id(index), terms, is_own_submission }
+    }
+
+    #[inline]
+    pub(crate) fn get_id(&self, index: usize) -> TradeId {
+        TradeId::new(self.split_id_bytes(index).0).expect("the table holds valid trade ids")
+    }
+
+    /// Returns `None` for a plain trade.
+    pub fn get_optional_terms(&self, index: usize) -> Option<OptionalTerms> {
+        let bytes = self.split_id_bytes(index).1?;
+        Some(decode(bytes).expect("the table holds valid optional terms"))
+    }
+
+    #[inline]
+    fn get_id_bytes(&self, index: usize) -> &[u8] {
         let id_start = index.checked_sub(1).map_or(0, |previous| self.rows[previous].id_end);
-        let trade_id = TradeId::new(&self.trade_ids[id_start as usize..id_end as usize])
-            .expect("the table holds valid trade ids");
-        BookedTrade { number, trade_date, trade_id, terms, is_own_submission }
+        &self.trade_ids[id_start as usize..self.rows[index].id_end as usize]
+    }
+
+    /// Returns the trade id, and the encoded optional terms.
+    #[inline]
+    fn split_id_bytes(&self, index: usize) -> (&[u8], Option<&[u8]>) {
+        let bytes = self.get_id_bytes(index);
+        if self.rows[index].flags & OPTIONAL_TERMS_FLAG == 0 {
+            return (bytes, None);
+        }
+        let mut parts = bytes.splitn(2, |byte| *byte == 0);
+        (parts.next().unwrap_or_default(), parts.next())
+    }
+
+    #[inline]
+    fn push(&mut self, trade: &BookedTrade, optional_terms: Option<&OptionalTerms>) {
+        let BookedTrade { number, trade_date, terms, is_own_submission, .. } = *trade;
+        let mut flags = u8::from(is_own_submission) * OWN_SUBMISSION_FLAG;
+        self.trade_ids.extend_from_slice(trade.trade_id.as_bytes());
+        if let Some(optional_terms) = optional_terms.filter(|terms| !terms.is_empty()) {
+            encode_into(&(0u8, optional_terms), &mut self.trade_ids);
+            flags |= OPTIONAL_TERMS_FLAG;
+        }
+        self.rows.push(Row {
+            number,
+            terms,
+            id_end: self.trade_ids.len() as u64,
+            trade_date,
+            flags,
+        });
+    }
+
+    /// Appends the row at `index` of `source`.
+    pub(crate) fn copy_row(&mut self, source: &Self, index: usize) {
+        self.trade_ids.extend_from_slice(source.get_id_bytes(index));
+        self.rows.push(Row { id_end: self.trade_ids.len() as u64, ..source.rows[index] });
     }
 }
 
@@ -126,21 +201,50 @@ pub struct TradeTable {
     rows: Arc<Rows>,
     states: Vec<RowState>,
     pending_count: usize,
+    /// By row with an own record: the version of the member's first submission. The later rows of a shorter list
+    /// have version 0. Only the checkpoint stores it.
+    #[serde(skip)]
+    pub(crate) versions: Arc<Vec<RequestVersion>>,
 }
 
 impl TradeTable {
     /// Appends `trade`, whose number is above [`Self::last_number`].
     #[inline]
-    pub fn push(&mut self, trade: &BookedTrade) {
-        let Rows { rows, trade_ids } = Arc::make_mut(&mut self.rows);
-        let BookedTrade { number, trade_date, terms, is_own_submission, .. } = *trade;
-        trade_ids.extend_from_slice(trade.trade_id.as_bytes());
-        let id_end = trade_ids.len() as u64;
-        rows.push(Row { number, terms, id_end, trade_date, is_own_submission });
-        let match_state =
-            if is_own_submission { MatchState::OwnRecord } else { MatchState::NoRecord };
+    pub(crate) fn push(&mut self, new: &NewTrade) {
+        let NewTrade { trade, optional_terms, match_state, version } = *new;
+        Arc::make_mut(&mut self.rows).push(trade, optional_terms);
+        self.set_version(self.states.len(), version);
         self.states.push(RowState { stage: Stage::Pending, roll_reason: None, match_state });
         self.pending_count += 1;
+    }
+
+    #[inline]
+    pub fn get_version(&self, index: usize) -> RequestVersion {
+        self.versions.get(index).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn set_version(&mut self, index: usize, version: RequestVersion) {
+        if version != self.get_version(index) {
+            let versions = Arc::make_mut(&mut self.versions);
+            versions.resize(versions.len().max(index + 1), RequestVersion(0));
+            versions[index] = version;
+        }
+    }
+
+    #[inline]
+    pub fn get_rows(&self) -> &Rows {
+        &self.rows
+    }
+
+    #[inline]
+    pub fn get_trade_date(&self, index: usize) -> TradeDate {
+        self.rows.rows[index].trade_date
+    }
+
+    #[inline]
+    pub fn is_own_submission(&self, index: usize) -> bool {
+        self.rows.rows[index].flags & OWN_SUBMISSION_FLAG != 0
     }
 
     #[inline]
@@ -161,7 +265,8 @@ impl TradeTable {
         while end < rows.len() && rows[end].number < number {
             end *= 2;
         }
-        start_index + rows[..end.min(rows.len())].partition_point(|row| row.number < number)
+        let rows = &rows[end / 2..end.min(rows.len())];
+        start_index + end / 2 + rows.partition_point(|row| row.number < number)
     }
 
     /// Returns the index of the pending trade `number`, if it is at or after `start_index`.
@@ -275,13 +380,13 @@ impl TradeTable {
 
     /// Returns a table of the rows in `rolled`, which is in ascending order of index.
     fn select_rolled(&self, rolled: impl Iterator<Item = (usize, Option<RollReason>)>) -> Self {
-        let mut table = Self::default();
+        let (mut table, mut rows) = (Self::default(), Rows::default());
         for (index, roll_reason) in rolled {
-            table.push(&self.get_pending(index).trade);
-            let state = table.states.last_mut().expect("a row was pushed");
-            *state = RowState { roll_reason, ..self.states[index] };
+            rows.copy_row(&self.rows, index);
+            table.set_version(table.states.len(), self.get_version(index));
+            table.states.push(RowState { roll_reason, ..self.states[index] });
         }
-        table
+        Self { rows: Arc::new(rows), pending_count: table.states.len(), ..table }
     }
 
     /// Drops the final trades once they are the majority, which keeps the amortised cost constant.

@@ -1,6 +1,6 @@
 //! Verifies a certified statement against the member's own records.
 
-use std::{iter::Peekable, sync::Arc};
+use std::sync::Arc;
 
 use kairn_protocol::{
     AssetId, BatchId, Capability, CertifiedStatement, Digest, Position, RollReason, Rules,
@@ -11,8 +11,9 @@ use super::{
     Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net,
     TradeLocation, TradeTable,
     account::BatchEffects,
-    add_positions,
-    backlog::BacklogNets,
+    add_positions, advance_to,
+    backlog::{BacklogNets, get_waiting_payment, is_shortage},
+    legacy::carried::get_carried,
     outcomes::{Outcomes, TradeOutcome},
     shortfalls::{BatchCover, CarryChanges, Shortfalls, get_batch_cap},
 };
@@ -41,16 +42,6 @@ fn merge_rolled(statement: &Statement) -> impl Iterator<Item = (TradeNumber, Rol
         let (numbers, reason) = &mut sets[index];
         Some((numbers.next()?, *reason))
     })
-}
-
-/// Skips the lower of the ascending `numbers`, and returns whether the next is `number`.
-#[inline]
-fn advance_to(
-    numbers: &mut Peekable<impl Iterator<Item = TradeNumber>>,
-    number: TradeNumber,
-) -> bool {
-    while numbers.next_if(|next| *next < number).is_some() {}
-    numbers.peek() == Some(&number)
 }
 
 /// All that booking a statement needs. Computing it changes nothing, and booking cannot fail, so an
@@ -88,8 +79,9 @@ impl Books {
         let batch = (self.frozen.front())
             .filter(|batch| batch.call.batch_id == batch_id && !batch.is_open)
             .ok_or(BooksError::UnexpectedBatch(batch_id))?;
+        let is_current = Rules::new(result.rules_version).has(Capability::EligibleTrades);
         if statement.call_digest != batch.call_digest
-            || (batch.call.carried.is_none() && statement.retried != batch.call.retried)
+            || (!is_current && batch.carried.is_none() && statement.retried != batch.call.retried)
         {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
@@ -100,7 +92,7 @@ impl Books {
         {
             return Err(BooksError::TradesMismatch(batch_id));
         }
-        let outcomes = self.resolve_outcomes(batch, &statement)?;
+        let outcomes = self.resolve_outcomes(batch, &statement, is_current)?;
         let nets = sum_transfers(&statement);
         let changes = CarryChanges::new(&batch.call);
         let (settled_nets, backlog_nets) = self.net_outcomes(batch, &changes, &outcomes);
@@ -135,7 +127,7 @@ impl Books {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
         // A batch that froze before the previous one settled says nothing about its rolled trades.
-        let has_earlier_trades = !outcomes.earlier.is_empty() || batch.call.carried.is_some();
+        let has_earlier_trades = !outcomes.earlier.is_empty() || batch.carried.is_some();
         let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
         let date = TradeDate::from_time_ms(result.close_time_ms);
         let cover = BatchCover::new(&account, (batch_id, date), Some(batch), nets.clone());
@@ -182,13 +174,13 @@ impl Books {
         &self,
         batch: &FrozenBatch,
         statement: &Statement,
+        is_current: bool,
     ) -> Result<Outcomes, BooksError> {
         let mut rolled = merge_rolled(statement).peekable();
         let (call, retried_count) = (&batch.call, statement.retried.len());
-        let withdrawn = call.carried.iter().flat_map(|carried| carried.withdrawn.iter());
+        let withdrawn = get_carried(call).into_iter().flat_map(|carried| carried.withdrawn.iter());
         // A statement that arrived after the call may have ended a trade that the call lists.
-
-        if let Some(carried) = &call.carried {
+        if let Some(carried) = get_carried(call) {
             self.locate_trades(call.retried.iter())
                 .chain(self.locate_trades(carried.withdrawn.iter()))
                 .try_for_each(|location| location.map(drop))?;
@@ -198,7 +190,10 @@ impl Books {
         outcomes.earlier.reserve(retried_count + statement.cancelled.len());
         for location in self.locate_trades(statement.retried.iter()) {
             let TradeLocation { number, table, index } = location?;
-            let is_in_batch = if table.is_carried(index) {
+            let is_in_batch = if is_current {
+                table.get_roll_reason(index).is_some_and(is_shortage)
+                    || advance_to(&mut joined, number)
+            } else if table.is_carried(index) {
                 !advance_to(&mut withdrawn, number)
             } else {
                 advance_to(&mut joined, number)
@@ -244,38 +239,32 @@ impl Books {
         changes: &CarryChanges,
         outcomes: &Outcomes,
     ) -> (Vec<Position>, BacklogNets) {
-        let (mut nets, mut summary) = (<[Net; 2]>::default(), self.backlog_nets.summary);
-        let [settled, rolled] = &mut nets;
-        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
-            let table = self.get_table(rows[0].0).expect("the table was located");
-            for &(_, index, outcome) in rows {
-                let terms = table.get_terms(index);
-                if outcome == TradeOutcome::Settled {
-                    settled.add_trade(terms);
-                }
-                if outcome.get_roll_reason().is_none() {
-                    summary.add_trade(table.get_number(index), -1);
-                }
+        let BacklogNets { mut summary, mut waiting_payments, .. } = self.backlog_nets;
+        let mut net = Net::default();
+        for (table, index, outcome) in self.iter_earlier_outcomes(outcomes) {
+            let terms = table.get_terms(index);
+            if outcome == TradeOutcome::Settled {
+                net.add_trade(terms);
             }
+            if outcome.get_roll_reason().is_none() {
+                summary.add_trade(table.get_number(index), -1);
+            }
+            waiting_payments += get_waiting_payment(terms, outcome.get_roll_reason());
+            waiting_payments -= get_waiting_payment(terms, table.get_roll_reason(index));
         }
-        for (index, _) in &outcomes.new_rolled {
-            let terms = batch.period.trades.get_terms(*index);
-            rolled.add_trade(terms);
-            summary.add_trade(batch.period.trades.get_number(*index), 1);
-        }
-        let [settled, rolled] = nets.map(|net| net.compute_totals());
-        let carried = &self.backlog_nets.carried;
-        let unsettled = batch.earlier.add_totals(-1, &settled);
-        let settled_nets = add_positions(
-            &batch.full_call.positions,
-            -1,
-            &unsettled.add_totals(1, &rolled).positions,
-        );
-        let backlog_nets = BacklogNets {
-            summary,
-            carried: if batch.call.carried.is_some() { unsettled } else { carried.clone() },
-            uncovered: self.net_carried_uncovered(changes, outcomes),
+        let carried = match &batch.carried {
+            Some(carried) => carried.add_totals(-1, &net.compute_totals()),
+            None => self.backlog_nets.carried.clone(),
         };
+        for (index, reason) in &outcomes.new_rolled {
+            let terms = batch.period.trades.get_terms(*index);
+            net.remove_trade(terms);
+            summary.add_trade(batch.period.trades.get_number(*index), 1);
+            waiting_payments += get_waiting_payment(terms, Some(*reason));
+        }
+        let settled_nets = add_positions(&batch.accepted_positions, 1, &net.compute_positions());
+        let uncovered = self.net_carried_uncovered(changes, outcomes);
+        let backlog_nets = BacklogNets { summary, carried, uncovered, waiting_payments };
         (settled_nets, backlog_nets)
     }
 
@@ -297,13 +286,9 @@ impl Books {
                 outcomes.new_rolled.binary_search_by_key(&index, |it| it.0).is_err()
             })
         });
-        let earlier_settled =
-            outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
-                let table = self.get_table(rows[0].0).expect("the table was located");
-                rows.iter()
-                    .filter(|row| row.2 == TradeOutcome::Settled)
-                    .map(|row| table.get_number(row.1))
-            });
+        let earlier_settled = (self.iter_earlier_outcomes(outcomes))
+            .filter(|(.., outcome)| *outcome == TradeOutcome::Settled)
+            .map(|(table, index, _)| table.get_number(index));
         if let Some(number) = earlier_settled.chain(new_settled).find(is_held) {
             return Err(BooksError::InstructionIgnored(number));
         }
@@ -316,17 +301,16 @@ impl Books {
 
     /// Checks that no trade settled while it waited for the member's submission.
     fn verify_matches(&self, batch: &FrozenBatch, outcomes: &Outcomes) -> Result<(), BooksError> {
-        let check_settled = |table: &TradeTable, index: usize| {
-            let trade =
-                table.get_match_state(index).is_unmatched().then(|| table.get_pending(index).trade);
-            let trade = trade.filter(|trade| !trade.is_own_submission);
-            trade.map_or(Ok(()), |trade| Err(BooksError::UnmatchedTradeSettled(trade.number)))
-        };
-        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
-            let table = self.get_table(rows[0].0).expect("the table was located");
-            let mut settled = rows.iter().filter(|row| row.2 == TradeOutcome::Settled);
-            settled.try_for_each(|row| check_settled(table, row.1))?;
-        }
+        let check_settled =
+            |table: &TradeTable, index: usize| match table.get_match_state(index).is_unmatched()
+                && !table.is_own_submission(index)
+            {
+                true => Err(BooksError::UnmatchedTradeSettled(table.get_number(index))),
+                false => Ok(()),
+            };
+        (self.iter_earlier_outcomes(outcomes))
+            .filter(|(.., outcome)| *outcome == TradeOutcome::Settled)
+            .try_for_each(|(table, index, _)| check_settled(table, index))?;
         let table = &batch.period.trades;
         let is_settled =
             |index: &usize| outcomes.new_rolled.binary_search_by_key(index, |it| it.0).is_err();

@@ -6,29 +6,15 @@ use std::{
 };
 
 use kairn_protocol::{
-    Agreement, AssetId, BatchId, Digest, FundingCall, HistoryEpochId, Holding, LogIndex,
-    RequestKey, Side, TradeDate, TradeNumber,
+    Agreement, AgreementLimit, AssetId, BatchId, CommandStream, FundingCall, HistoryEpochId,
+    Holding, LogIndex, MemberId, OptionalTerms, RequestKey, RequestVersion, RollReason, Side,
+    TradeDate, TradeKey, TradeNumber,
 };
 
 use super::{
-    Books, FinishedRequest, PendingTrade, TradeInstructions, TradeTable, shortfalls::CarryChanges,
-    trade_table::MatchState,
+    Books, CallState, FinishedRequest, PendingTrade, TradeInstructions, TradeTable,
+    shortfalls::CarryChanges, trade_table::MatchState,
 };
-
-/// The funding call of an unsettled batch, whose positions equal the member's own net.
-#[derive(Clone, Debug)]
-pub struct CallState {
-    /// Its positions include the carried trades, unlike those that `call_digest` covers.
-    pub call: Arc<FundingCall>,
-    pub call_digest: Digest,
-    /// The date against whose daily cash limit the batch counts.
-    pub date: TradeDate,
-    /// The sum of the member's payments in the batch, before receipts.
-    pub gross_cash: u128,
-    pub is_open: bool,
-    /// The cash cap of the member's recorded authorisation.
-    pub authorised_cash: Option<u64>,
-}
 
 impl Books {
     /// Returns the log index up to which the books have read the stream.
@@ -121,30 +107,43 @@ impl Books {
         assets.into_iter().map(to_holding).collect()
     }
 
+    /// Returns the agreements that the member has set and not revoked.
     pub fn list_agreements(&self) -> Vec<Agreement> {
+        self.iter_agreements().filter(|it| it.limit != AgreementLimit::Revoked).collect()
+    }
+
+    /// Returns the submitters that the default agreement does not cover, because the member has revoked theirs. It
+    /// lacks the revocations that a node of release 0.6.0 had verified.
+    pub fn list_revoked_submitters(&self) -> Vec<MemberId> {
+        let revoked = self.iter_agreements().filter(|it| it.limit == AgreementLimit::Revoked);
+        revoked.map(|agreement| agreement.submitter).collect()
+    }
+
+    fn iter_agreements(&self) -> impl Iterator<Item = Agreement> {
         // The ledger ignores an agreement of a member with itself.
         let agreements =
             self.account.agreements.iter().filter(|it| *it.0 != self.checkpoint.member);
-        agreements.map(|(&submitter, &limit)| Agreement { submitter, limit }).collect()
+        agreements.map(|(&submitter, &limit)| Agreement { submitter, limit })
     }
 
-    /// Returns the funding calls of the unsettled batches, oldest first.
-    pub fn list_calls(&self) -> Vec<CallState> {
-        let calls = self.frozen.iter().map(|batch| {
-            let date = TradeDate::from_time_ms(batch.call.close_time_ms);
-            let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
-            CallState {
-                call: batch.full_call.clone(),
-                call_digest: batch.call_digest,
-                date,
-                gross_cash: batch.sum_gross_cash(),
-                is_open: batch.is_open,
-                authorised_cash: open_authorisation
-                    .map(|item| item.cash_cap)
-                    .or(batch.authorised_cash),
-            }
-        });
-        calls.collect()
+    pub fn get_default_agreement(&self) -> AgreementLimit {
+        self.account.current.default_agreement
+    }
+
+    /// Returns the highest sequence of `stream` that the ledger has recorded, as applied or rejected.
+    pub fn get_last_sequence(&self, stream: CommandStream) -> Option<u64> {
+        self.account.current.last_sequences[stream as usize]
+    }
+
+    /// Returns whether the trades of `member` can be eligible, if the stream has said so. The member's own cannot
+    /// from the activation of rules 6 until it reports them.
+    pub fn is_available(&self, member: MemberId) -> Option<bool> {
+        self.account.current.availability.get(&member).copied()
+    }
+
+    /// Returns why a trade cannot settle now under rules 6, whatever its parties' cover.
+    pub fn find_parking_reason(&self, pending: &PendingTrade) -> Option<RollReason> {
+        self.account.find_parking_reason(self.checkpoint.member, &pending.into())
     }
 
     /// Returns the `worst_case_cash` of `state`'s call without the receipts of unmatched sales, which
@@ -213,8 +212,40 @@ impl Books {
     }
 
     pub fn find_pending(&self, number: TradeNumber) -> Option<PendingTrade> {
-        let table = self.get_table(number.batch_id())?;
-        Some(self.update_reason(table.get_pending(table.find_pending(number, 0)?)))
+        self.find_row(number).map(|(table, index)| self.update_reason(table.get_pending(index)))
+    }
+
+    /// Returns the pending trades whose id has `key`, in ascending order of date.
+    pub fn list_pending_by_key(&self, key: TradeKey) -> Vec<PendingTrade> {
+        let mut trades: Vec<_> = self.iter_pending_by_key(key).collect();
+        trades.sort_by_key(|pending| (pending.trade.trade_date, pending.trade.number));
+        trades
+    }
+
+    pub fn find_pending_by_key(&self, date: TradeDate, key: TradeKey) -> Option<PendingTrade> {
+        let trades = self.iter_pending_by_key(key).filter(|it| it.trade.trade_date == date);
+        trades.min_by_key(|pending| pending.trade.number)
+    }
+
+    fn iter_pending_by_key(&self, key: TradeKey) -> impl Iterator<Item = PendingTrade> {
+        let periods = self.frozen.iter().map(|batch| &batch.period).chain([&self.collecting]);
+        let indexes = periods.map(|period| &period.key_index).chain([&self.backlog_index]);
+        let numbers = indexes.flat_map(move |index| index.iter_candidates(key));
+        let trades = numbers.filter_map(|number| self.find_pending(number));
+        trades.filter(move |pending| pending.trade.trade_id.compute_key() == key)
+    }
+
+    /// Returns the version of the member's first row for a pending trade. A row of rules 1 to 5 has version 0, and a
+    /// match by number has the `first_version` of its group.
+    pub fn get_submission_version(&self, number: TradeNumber) -> Option<RequestVersion> {
+        let (table, index) = self.find_row(number)?;
+        table.get_match_state(index).has_own_record().then(|| table.get_version(index))
+    }
+
+    /// Returns `None` unless the trade is pending and has optional terms.
+    pub fn get_optional_terms(&self, number: TradeNumber) -> Option<OptionalTerms> {
+        let (table, index) = self.find_row(number)?;
+        table.get_rows().get_optional_terms(index)
     }
 
     fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {

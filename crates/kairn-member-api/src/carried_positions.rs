@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use kairn_member::{MemberNode, books::add_positions};
+use kairn_member::{
+    MemberNode,
+    books::{add_positions, get_carried},
+};
 use kairn_protocol::{CarriedTotals, FundingCall, Position, TradeDate};
 
 use super::error::ApiError;
@@ -17,7 +20,7 @@ pub(super) async fn find_full_positions(
 ) -> Result<Vec<Position>, ApiError> {
     let (context, batch_id) = (node.context(), call.batch_id);
     let date = TradeDate::from_time_ms(call.close_time_ms);
-    let Some(carried) = &call.carried else { return Ok(call.positions.clone()) };
+    let Some(carried) = get_carried(call) else { return Ok(call.positions.clone()) };
     let net = loop {
         let calls = context.books.read().await.list_calls();
         if let Some(state) = calls.iter().find(|state| state.call.batch_id == batch_id) {

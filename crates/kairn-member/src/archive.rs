@@ -19,20 +19,21 @@ mod writer;
 use std::path::PathBuf;
 
 use kairn_protocol::{BatchId, Digest, TradeDate};
+use kairn_storage::StorageError;
 
 pub(crate) use self::{
     backfill::Backfill, other_dates::LinkedFile, statements::StatementCache, writer::ArchiveWriter,
 };
 use crate::{
     MemberError,
-    books::{Checkpoint, DayOpening},
+    books::{Checkpoint, CheckpointFormat2, DayOpening},
     disk::{Disk, ValueFile},
 };
 
 const STATEMENTS_DIRECTORY: &str = "statements";
 
 pub(crate) fn get_checkpoint_file() -> ValueFile {
-    ValueFile::new("checkpoint", b"KAIRNMCP").with_version(2)
+    ValueFile::new("checkpoint", b"KAIRNMCP").with_version(3)
 }
 
 fn get_day_directory(date: TradeDate) -> PathBuf {
@@ -69,13 +70,19 @@ pub(crate) fn ignore_corruption<T>(
     }
 }
 
+/// Returns whether a file could not be read because it has the format version `expected`.
+fn has_version(error: &MemberError, expected: u32) -> bool {
+    matches!(error, MemberError::Storage(error)
+        if matches!(**error, StorageError::UnsupportedVersion { version, .. } if version == expected))
+}
+
 impl Disk {
     /// Returns the checkpoint and the newest certificate, which may be ahead of it.
     pub fn open_archive(
         &self,
     ) -> Result<(Option<Checkpoint>, Option<HeldCertificate>), MemberError> {
         self.environment.file_system.create_directory(&self.resolve(STATEMENTS_DIRECTORY))?;
-        let checkpoint: Option<Checkpoint> = ignore_corruption(self.read(&get_checkpoint_file()))?;
+        let checkpoint = ignore_corruption(self.read_checkpoint())?;
         // After the correction of a clock, the newest batch is not that of the last date.
         let (first_date, mut newest) =
             (checkpoint.as_ref().map(|checkpoint| checkpoint.date), None);
@@ -86,6 +93,17 @@ impl Disk {
         let record = ignore_corruption(self.read_statement(date, batch_id))?;
         let digest = record.map(|record| record.certified.certificate.result.compute_digest());
         Ok((checkpoint, digest.map(|digest| HeldCertificate { batch_id, digest })))
+    }
+
+    /// Also reads the checkpoint of release 0.6.0.
+    pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>, MemberError> {
+        match self.read(&get_checkpoint_file()) {
+            Err(error) if has_version(&error, 2) => {
+                let old = self.read::<CheckpointFormat2>(&get_checkpoint_file().with_version(2))?;
+                Ok(old.map(Checkpoint::from))
+            }
+            result => result,
+        }
     }
 
     /// Returns the size of the file.

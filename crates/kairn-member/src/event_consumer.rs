@@ -68,8 +68,9 @@ pub(crate) async fn consume_events(
         stream_bytes += page_bytes as u64;
         let AppliedPage { result, update, progress, checkpoint, last_call } =
             apply_page(context, page).await;
-        let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
-            update;
+        let BooksUpdate {
+            recorded, statements, days, has_funding_changed, has_epoch_changed, ..
+        } = update;
         check_held_certificate(context, &statements)?;
         // A node that catches up repeats statements that an earlier process may have verified.
         for record in statements.iter().filter(|_| context.progress.borrow().is_current()) {
@@ -159,6 +160,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
     let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
     let (identity, history_epoch) = (*context.identity.lock(), context.history_epoch);
+    books.set_parameters(context.directory.get().parameters());
     let mut apply = move || {
         let mut update = BooksUpdate::default();
         let result = books

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use crate::{
     Checkpoint, MemberError,
     archive::get_checkpoint_file,
+    books::CheckpointFormat2,
     context::Context,
     continuity::{check_epoch, get_certificate, wait_for_epochs},
     disk::Disk,
@@ -27,8 +28,8 @@ use crate::{
 const COPY_INTERVAL_BATCHES: u64 = 30;
 const COPY_INTERVAL_BYTES: u64 = 16 << 20;
 
-fn compute_digest(client: &Client, encoded_checkpoint: &[u8]) -> Digest {
-    let header = encode(&(client.network_id(), get_checkpoint_file().format.version));
+fn compute_digest(client: &Client, version: u32, encoded_checkpoint: &[u8]) -> Digest {
+    let header = encode(&(client.network_id(), version));
     Digest::hash_parts("kairn member checkpoint", &[&header, encoded_checkpoint])
 }
 
@@ -76,7 +77,8 @@ impl CheckpointUploader {
                     return None;
                 }
                 let encoded = encode(&checkpoint);
-                let signature = client.key().sign(&compute_digest(&client, &encoded));
+                let version = get_checkpoint_file().format.version;
+                let signature = client.key().sign(&compute_digest(&client, version, &encoded));
                 Some(Bytes::from([encode(&signature), encoded].concat()))
             };
             let Some(copy) = context.disk.environment.run_blocking(sign).await else {
@@ -93,8 +95,13 @@ impl CheckpointUploader {
 
 fn open_copy(client: &Client, mut copy: &[u8]) -> Option<Checkpoint> {
     let signature: Signature = decode_next(&mut copy).ok()?;
-    let is_own = client.key().public_key().verify(&compute_digest(client, copy), &signature);
-    is_own.then(|| decode(copy).ok())?
+    let is_own = |version| {
+        client.key().public_key().verify(&compute_digest(client, version, copy), &signature)
+    };
+    if is_own(get_checkpoint_file().format.version) {
+        return decode(copy).ok();
+    }
+    is_own(2).then(|| decode::<CheckpointFormat2>(copy).ok().map(Checkpoint::from))?
 }
 
 /// Makes the newest valid copy, if there is one, the checkpoint of an empty data directory.

@@ -169,7 +169,7 @@ impl Auditor {
         self.update_eligibility(number);
 
         let change = match (before.is_holding(&trade), after.is_holding(&trade)) {
-            _ if after.has_cancel != before.has_cancel => Some(Instruction::Cancel),
+            _ if after.has_cancel != before.has_cancel || is_cancelled => Some(Instruction::Cancel),
             (false, true) => Some(Instruction::Hold),
             (true, false) => Some(Instruction::Release),
             _ => None,

@@ -5,5 +5,6 @@ mod current_shortfalls;
 mod mutations;
 mod network;
 mod rules_4;
+mod rules_6;
 mod shortfalls;
 mod tampering;

@@ -8,6 +8,8 @@ pub const MEMBER_COUNT: u16 = 4;
 pub const INSTRUMENT_COUNT: u32 = 3;
 pub const START_TIME_MS: u64 = 1_799_409_600_000;
 
+pub const TODAY: TradeDate = TradeDate((START_TIME_MS / 86_400_000) as u16);
+
 pub type Stream = Vec<(LogIndex, Event)>;
 
 pub fn derive_key(name: &str, index: u64) -> SecretKey {
@@ -23,6 +25,8 @@ pub struct Network {
     pub genesis: Genesis,
     pub ledger: Ledger,
     pub streams: Vec<Stream>,
+    /// Whether every 16th row of rules 6 holds its trade.
+    pub holds_some_rows: bool,
     trade_count: u64,
 }
 
@@ -48,7 +52,7 @@ impl Network {
         };
         let ledger = Ledger::new(&genesis, replica_keys, SettlementOptions::default()).unwrap();
         let streams = vec![Vec::new(); MEMBER_COUNT.into()];
-        let mut network = Self { genesis, ledger, streams, trade_count: 0 };
+        let mut network = Self { genesis, ledger, streams, holds_some_rows: false, trade_count: 0 };
         let admissions = iter_members().map(|member| MemberAdmission {
             bic: format!("BANKDEF{member}"),
             key: derive_key("member", member.0.into()).public_key(),
@@ -91,9 +95,59 @@ impl Network {
         output.replies.pop().map(|reply| reply.outcome)
     }
 
+    pub fn is_current(&self) -> bool {
+        self.ledger.admission().get_active_rules().has(Capability::EligibleTrades)
+    }
+
+    pub fn activate_rules_6(&mut self) {
+        let report = Command::ReportRules { version: 6 };
+        (1..=3).for_each(|id| self.execute_unsigned(Principal::Replica(ReplicaId(id)), &report));
+        let first_batch = self.ledger.admission().pipeline().collecting_batch();
+        self.execute_unsigned(
+            Principal::Operator,
+            &Command::ActivateRules { version: 6, first_batch },
+        );
+    }
+
+    /// Under rules 6, it converts an instruction of the earlier rules.
     pub fn execute(&mut self, member: MemberId, command: &Command) -> Outcome {
-        let sequence = self.ledger.admission().get_next_sequence(Principal::Member(member));
-        self.execute_payload(member, sequence, encode(command))
+        if !self.is_current() {
+            let sequence = self.ledger.admission().get_next_sequence(Principal::Member(member));
+            return self.execute_payload(member, sequence, encode(command));
+        }
+        let instruct = |trade, instruction| {
+            Command::InstructTrades(vec![(TradeReference::Number(trade), instruction)])
+        };
+        let command = match *command {
+            Command::Hold { trade } => instruct(trade, TradeInstruction::Hold),
+            Command::Release { trade } => {
+                instruct(trade, TradeInstruction::Release { accepted_terms: None })
+            }
+            Command::Cancel { trade } => instruct(trade, TradeInstruction::Cancel),
+            _ => command.clone(),
+        };
+        let epoch = self.ledger.admission().get_node(member, None).epoch;
+        self.execute_versioned(
+            member,
+            RequestVersion::new(epoch, self.ledger.log_index()),
+            &command,
+        )
+    }
+
+    /// Sends a command of rules 6 as the next of its stream.
+    pub fn execute_versioned(
+        &mut self,
+        member: MemberId,
+        version: RequestVersion,
+        command: &Command,
+    ) -> Outcome {
+        let is_group = matches!(command, Command::SubmitRows(_));
+        let stream = if is_group { CommandStream::Trades } else { CommandStream::Control };
+        let sequence = self.ledger.admission().get_stream_sequence(member, stream).unwrap();
+        let fields =
+            CommandFields { version: Some(version).filter(|_| !is_group), ..Default::default() };
+        let payload = SignedCommand::encode_tagged_payload(command, &fields);
+        self.execute_payload(member, sequence, payload.into())
     }
 
     pub fn execute_payload(
@@ -114,11 +168,30 @@ impl Network {
         self.execute_unsigned(issuer, &Command::Deposit(vec![Deposit { member, asset, amount }]));
     }
 
+    pub fn get_next_trade_id(&self) -> TradeId {
+        TradeId::new(format!("TRADE-{}", self.trade_count + 1).as_bytes()).unwrap()
+    }
+
+    pub fn submit_row(&mut self, member: MemberId, row: Row<TradeId>) -> RowResult {
+        let group = RowGroup::pack(TODAY, 0, [row].iter());
+        match self.execute(member, &Command::SubmitRows(group)) {
+            Outcome::Applied(Receipt::Rows(results)) => results.iter().next().unwrap().unwrap(),
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
     pub fn submit_trade(&mut self, member: MemberId, terms: TradeTerms) -> Option<TradeNumber> {
+        let trade_id = self.get_next_trade_id();
         self.trade_count += 1;
-        let trade_id = format!("TRADE-{}", self.trade_count);
-        let rows = std::iter::once((trade_id.as_bytes(), terms));
-        let group = TradeGroup::pack(TradeDate::from_time_ms(START_TIME_MS), rows);
+        if self.is_current() {
+            let row = TermsRow::new(trade_id, terms, RequestVersion(self.ledger.log_index()));
+            let is_held = self.holds_some_rows && self.trade_count.is_multiple_of(16);
+            return match self.submit_row(member, Row::Terms(TermsRow { is_held, ..row })) {
+                RowResult::Accepted { number, .. } => Some(number),
+                _ => None,
+            };
+        }
+        let group = TradeGroup::pack(TODAY, std::iter::once((trade_id.as_bytes(), terms)));
         match self.execute(member, &Command::SubmitTrades(group)) {
             Outcome::Applied(Receipt::Trades(acks)) => {
                 acks.exceptions.is_empty().then_some(acks.first_number)
@@ -153,6 +226,13 @@ impl Network {
             batch_id: pipeline.collecting_batch(),
             time_ms: pipeline.next_close_ms.unwrap(),
         });
+    }
+
+    /// Freezes a batch if it can, and settles the oldest one.
+    pub fn run_batch(&mut self) {
+        self.freeze();
+        self.close_funding();
+        self.settle();
     }
 
     pub fn close_funding(&mut self) {

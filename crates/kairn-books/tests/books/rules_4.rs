@@ -32,7 +32,7 @@ fn build_second_submission(
 }
 
 /// The ledger rejects most of these commands until rules 4 are active.
-fn apply_rules_4_command(network: &mut Network, trades: &Trades, rng: &mut ChaCha8Rng) {
+pub fn apply_rules_4_command(network: &mut Network, trades: &Trades, rng: &mut ChaCha8Rng) {
     let member = MemberId(rng.random_range(0..MEMBER_COUNT));
     let mut sequence = network.ledger.admission().get_next_sequence(Principal::Member(member));
     let recent = &trades[trades.len().saturating_sub(12)..];

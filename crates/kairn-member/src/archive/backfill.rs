@@ -8,10 +8,10 @@ use std::time::Duration;
 use kairn_protocol::{BatchId, Genesis, ReplicaId};
 use tokio::sync::{Mutex, Notify};
 
-use super::{get_checkpoint_file, ignore_corruption};
+use super::{has_version, ignore_corruption};
 use crate::{
     Books, MemberError,
-    books::{BooksUpdate, Checkpoint},
+    books::{BooksUpdate, Checkpoint, CheckpointFormat2},
     context::Context,
     disk::{Disk, ValueFile},
     rebuild::apply_through_batch,
@@ -23,7 +23,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_UNSAVED_BYTES: usize = 256 << 20;
 
 fn get_backfill_file() -> ValueFile {
-    ValueFile::new("backfill", b"KAIRNMBF")
+    ValueFile::new("backfill", b"KAIRNMBF").with_version(2)
 }
 
 impl Disk {
@@ -33,7 +33,13 @@ impl Disk {
     }
 
     fn read_backfill_start(&self) -> Result<Option<Option<Checkpoint>>, MemberError> {
-        let contents = ignore_corruption(self.read(&get_backfill_file()).map(Some))?;
+        let contents = match self.read(&get_backfill_file()) {
+            Err(error) if has_version(&error, 1) => self
+                .read::<Option<CheckpointFormat2>>(&get_backfill_file().with_version(1))
+                .map(|contents| contents.map(|start| start.map(Checkpoint::from))),
+            contents => contents,
+        };
+        let contents = ignore_corruption(contents.map(Some))?;
         Ok(contents.unwrap_or(Some(None)))
     }
 }
@@ -79,7 +85,7 @@ impl Backfill {
         let mut coverage = self.coverage.lock().await;
         if coverage.gap_end.replace(last_batch).is_none() {
             let copy_checkpoint = |disk: &Disk| {
-                let start = ignore_corruption(disk.read(&get_checkpoint_file()))?;
+                let start = ignore_corruption(disk.read_checkpoint())?;
                 disk.write_backfill_start(start.as_ref())
             };
             context.disk.run(copy_checkpoint).await?;

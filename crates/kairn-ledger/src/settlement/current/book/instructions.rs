@@ -106,7 +106,10 @@ impl Book {
         self.update_trade(found);
 
         let (record, is_holding) = (records[side], records[side].is_holding(compute_terms));
-        let change = if record.is_cancel_requested() != before.is_cancel_requested() {
+        // The submitter's repeated cancellation completes that of a trade that has become unmatched.
+        let change = if record.is_cancel_requested() != before.is_cancel_requested()
+            || self.cancelled.contains(&number)
+        {
             Some(Instruction::Cancel)
         } else {
             let change = if is_holding { Instruction::Hold } else { Instruction::Release };

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use kairn_protocol::{Digest, LogIndex, Outcome, Receipt, RecordedCommand, Rejection, RequestKey};
 use serde::{Deserialize, Serialize};
 
-use super::POLICY_HOLD_KEY;
+/// Follows the funding policy's `Hold` commands in their payload. No idempotency key has this digest.
+pub const POLICY_HOLD_KEY: RequestKey = RequestKey { key: Digest::ZERO, request: Digest::ZERO };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishedRequest {

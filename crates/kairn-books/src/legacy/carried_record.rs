@@ -3,7 +3,7 @@
 use kairn_protocol::{BatchId, Position, TradeDate};
 use serde::{Deserialize, Serialize};
 
-use super::add_positions;
+use crate::add_positions;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CarriedRecord {

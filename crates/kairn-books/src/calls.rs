@@ -1,0 +1,163 @@
+//! Verifies funding calls against the member's own trades.
+
+use std::sync::Arc;
+
+use kairn_protocol::{BatchId, Digest, FundingCall, LogIndex, TradeDate, TradeNumber, TradeTerms};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountChange, Books, BooksError, FrozenBatch, TradeOutcome,
+    legacy::carried::get_carried,
+    net::{Net, NetTotals},
+    outcomes::Outcomes,
+};
+
+/// The funding call of an unsettled batch, whose positions equal the member's own net.
+#[derive(Clone, Debug)]
+pub struct CallState {
+    /// Its positions include the carried trades of rules 4 and 5, unlike those that `call_digest` covers.
+    pub call: Arc<FundingCall>,
+    pub call_digest: Digest,
+    /// The date against whose daily cash limit the batch counts.
+    pub date: TradeDate,
+    /// The most that the batch can debit: the sum of the purchases that are in it, wait, or can roll into it.
+    pub gross_cash: u128,
+    pub is_open: bool,
+    /// The cash cap of the member's recorded authorisation.
+    pub authorised_cash: Option<u64>,
+}
+
+/// A trade that joined `batch_id`, and that the statement of an earlier batch then listed as cancelled. A restart
+/// reads the call of `batch_id` again, when the backlog no longer has the trade.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CancelledJoin {
+    batch_id: BatchId,
+    number: TradeNumber,
+    terms: TradeTerms,
+}
+
+impl Books {
+    /// Returns the funding calls of the unsettled batches, oldest first.
+    pub fn list_calls(&self) -> Vec<CallState> {
+        let is_current = self.account.current.activation_batch.is_some()
+            || self.settled_rules.has(kairn_protocol::Capability::EligibleTrades);
+        let mut gross_cash = self.backlog_nets.waiting_payments;
+        let calls = self.frozen.iter().map(|batch| {
+            let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
+            gross_cash = batch.gross_payments + if is_current { gross_cash } else { 0 };
+            CallState {
+                call: batch.full_call.clone(),
+                call_digest: batch.call_digest,
+                date: TradeDate::from_time_ms(batch.call.close_time_ms),
+                gross_cash,
+                is_open: batch.is_open,
+                authorised_cash: open_authorisation
+                    .map(|item| item.cash_cap)
+                    .or(batch.authorised_cash),
+            }
+        });
+        calls.collect()
+    }
+
+    pub(crate) fn freeze_batch(
+        &mut self,
+        freeze_index: LogIndex,
+        call: Arc<FundingCall>,
+    ) -> Result<(), BooksError> {
+        let batch_id = call.batch_id;
+        if batch_id != self.collecting_batch {
+            return Err(BooksError::UnexpectedBatch(batch_id));
+        }
+        let accepted = self.collecting.net.compute_totals();
+        let carried =
+            get_carried(&call).map(|it| self.net_carried_trades(&call, it)).transpose()?;
+        let (total, is_equal);
+        let mut full_call = call.clone();
+        if let Some(carried) = &carried {
+            total = accepted.add_totals(1, carried);
+            is_equal = call.positions == accepted.positions;
+            Arc::make_mut(&mut full_call).positions = total.positions.clone();
+        } else {
+            total = accepted.add_totals(1, &self.net_call_changes(&call)?);
+            is_equal = call.positions == total.positions;
+        }
+        if !is_equal {
+            return Err(BooksError::PositionsMismatch(batch_id));
+        }
+        self.collecting_batch = batch_id.next();
+        self.frozen.push_back(FrozenBatch {
+            period: std::mem::take(&mut self.collecting),
+            accepted_positions: accepted.positions,
+            gross_payments: total.gross_payments,
+            carried,
+            full_call,
+            account: self.frozen.is_empty().then(|| self.account.clone()),
+            is_overlapping: !self.frozen.is_empty()
+                || self.last_statement_batch < self.checkpoint.settled_batch,
+            call_digest: call.compute_digest(self.checkpoint.member),
+            call,
+            freeze_index,
+            is_open: true,
+            authorised_cash: None,
+        });
+        Ok(())
+    }
+
+    /// Returns the net of the earlier trades that join the batch, less that of its own trades that are not in it.
+    fn net_call_changes(&self, call: &FundingCall) -> Result<NetTotals, BooksError> {
+        let mut net = Net::default();
+        let cancelled = &self.checkpoint.extension.cancelled_joins;
+        for (number, location) in call.retried.iter().zip(self.locate_trades(call.retried.iter())) {
+            if number.batch_id() >= call.batch_id {
+                return Err(BooksError::UnexpectedTrade(number));
+            }
+            let terms = location.map(|it| it.table.get_terms(it.index)).or_else(|error| {
+                let index = cancelled
+                    .binary_search_by_key(&(call.batch_id, number), |it| (it.batch_id, it.number));
+                index.map(|index| &cancelled[index].terms).map_err(|_| error)
+            });
+            net.add_trade(terms?);
+        }
+        for location in self.locate_trades(call.carried.iter().flat_map(|it| it.withdrawn.iter())) {
+            let location = location?;
+            if location.number.batch_id() != call.batch_id {
+                return Err(BooksError::UnexpectedTrade(location.number));
+            }
+            net.remove_trade(location.table.get_terms(location.index));
+        }
+        Ok(net.compute_totals())
+    }
+
+    /// Must be called while the batch of `outcomes` is the oldest frozen one, before the backlog takes them.
+    pub(crate) fn update_cancelled_joins(&mut self, outcomes: &Outcomes) {
+        let mut joins = std::mem::take(&mut self.checkpoint.extension.cancelled_joins);
+        joins.retain(|join| join.batch_id > self.frozen[0].call.batch_id);
+        for FrozenBatch { call, .. } in self.frozen.iter().skip(1) {
+            let mut joined = call.retried.iter().peekable();
+            for (table, index, outcome) in self.iter_earlier_outcomes(outcomes) {
+                let number = table.get_number(index);
+                if outcome == TradeOutcome::Cancelled && crate::advance_to(&mut joined, number) {
+                    let terms = *table.get_terms(index);
+                    joins.push(CancelledJoin { batch_id: call.batch_id, number, terms });
+                }
+            }
+        }
+        joins.sort_by_key(|join| (join.batch_id, join.number));
+        self.checkpoint.extension.cancelled_joins = joins;
+    }
+
+    pub(crate) fn close_funding(&mut self, batch_id: BatchId) -> Result<(), BooksError> {
+        match self.frozen.front_mut() {
+            Some(batch) if batch.call.batch_id == batch_id && batch.is_open => {
+                batch.is_open = false;
+                let authorisation = self.account.authorisations.get(&batch_id);
+                batch.authorised_cash = authorisation.map(|authorisation| authorisation.cash_cap);
+            }
+            _ if self.account.deferred_effects.contains_key(&batch_id) => {
+                self.restore_cover(batch_id)
+            }
+            _ => return Err(BooksError::UnexpectedBatch(batch_id)),
+        }
+        self.add_change(AccountChange::FundingClosed(batch_id))
+    }
+}

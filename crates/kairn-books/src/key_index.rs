@@ -1,0 +1,47 @@
+//! Finds trades by the key of their id.
+
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+use kairn_protocol::{TradeKey, TradeNumber};
+
+/// It stores 64 bits of each key, so the caller must compare the id of each trade that it finds.
+#[derive(Debug, Default)]
+pub(crate) struct KeyIndex {
+    /// Seeded, because a counterparty chooses the ids.
+    hasher: DefaultHashBuilder,
+    entries: HashTable<(u64, TradeNumber)>,
+}
+
+impl KeyIndex {
+    pub fn reserve(&mut self, additional_count: usize) {
+        self.entries.reserve(additional_count, |entry| entry.0);
+    }
+
+    #[inline]
+    pub fn insert(&mut self, key: TradeKey, number: TradeNumber) {
+        let hash = self.hasher.hash_one(key.0);
+        self.entries.insert_unique(hash, (hash, number), |entry| entry.0);
+    }
+
+    #[inline]
+    pub fn remove(&mut self, key: TradeKey, number: TradeNumber) {
+        let hash = self.hasher.hash_one(key.0);
+        if let Ok(entry) = self.entries.find_entry(hash, |entry| *entry == (hash, number)) {
+            entry.remove();
+        }
+    }
+
+    /// Frees the memory of the removed entries once they are a large majority.
+    pub fn shrink(&mut self) {
+        if self.entries.len() * 8 < self.entries.capacity() {
+            self.entries.shrink_to(self.entries.len() * 2, |entry| entry.0);
+        }
+    }
+
+    /// The order differs between processes.
+    pub fn iter_candidates(&self, key: TradeKey) -> impl Iterator<Item = TradeNumber> {
+        let hash = self.hasher.hash_one(key.0);
+        self.entries.iter_hash(hash).filter(move |entry| entry.0 == hash).map(|entry| entry.1)
+    }
+}

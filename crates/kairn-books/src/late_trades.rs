@@ -1,0 +1,99 @@
+//! The trades that became final when their date was about to leave the ledger's index, or had left it.
+//! The books answer for each until the retention window has passed its finality.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kairn_protocol::{BatchId, TradeDate, TradeKey, TradeNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::{BookedTrade, Books, Rows, TradeOutcome, key_index::KeyIndex, outcomes::Outcomes};
+
+/// A trade is late if the ledger keeps its id for at most this many days after the date of its finality.
+const MAX_REMAINING_DAYS: u16 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LateTrade {
+    pub trade: BookedTrade,
+    pub final_batch: BatchId,
+    pub is_cancelled: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct LateBatch {
+    date: TradeDate,
+    rows: Rows,
+    /// By row.
+    is_cancelled: Vec<bool>,
+}
+
+/// By final batch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LateTrades(Arc<BTreeMap<BatchId, Arc<LateBatch>>>);
+
+impl LateBatch {
+    /// Returns the entries of the index, whose numbers are `final_batch` and the index of a row.
+    fn iter_keys(&self, final_batch: BatchId) -> impl Iterator<Item = (TradeKey, TradeNumber)> {
+        (0..).zip(self.rows.iter_trades()).map(move |(index, trade)| {
+            (trade.trade_id.compute_key(), TradeNumber::new(final_batch, index))
+        })
+    }
+}
+
+impl LateTrades {
+    pub fn build_index(&self) -> KeyIndex {
+        let mut index = KeyIndex::default();
+        let entries = self.0.iter().flat_map(|(batch_id, batch)| batch.iter_keys(*batch_id));
+        entries.for_each(|(key, location)| index.insert(key, location));
+        index
+    }
+}
+
+impl Books {
+    /// Returns the late trades whose id has `key`, in ascending order of number.
+    pub fn list_late_trades(&self, key: TradeKey) -> Vec<LateTrade> {
+        let trades = self.late_index.iter_candidates(key).map(|location| {
+            let (final_batch, index) = (location.batch_id(), location.index_in_batch() as usize);
+            let batch = &self.checkpoint.extension.late_trades.0[&final_batch];
+            let (trade, is_cancelled) = (batch.rows.get_trade(index), batch.is_cancelled[index]);
+            LateTrade { trade, final_batch, is_cancelled }
+        });
+        let mut trades: Vec<_> =
+            trades.filter(|late| late.trade.trade_id.compute_key() == key).collect();
+        trades.sort_by_key(|late| late.trade.number);
+        trades
+    }
+
+    /// Must be called before the backlog takes `outcomes`.
+    pub(crate) fn update_late_trades(
+        &mut self,
+        (final_batch, date): (BatchId, TradeDate),
+        outcomes: &Outcomes,
+    ) {
+        let retention_days = self.checkpoint.extension.settings.retention_days;
+        let min_age_days = retention_days.saturating_sub(MAX_REMAINING_DAYS).max(1);
+        let mut batch = LateBatch { date, ..LateBatch::default() };
+        for (table, index, outcome) in self.iter_earlier_outcomes(outcomes) {
+            if outcome.get_roll_reason().is_none()
+                && date.0.saturating_sub(table.get_trade_date(index).0) >= min_age_days
+            {
+                batch.rows.copy_row(table.get_rows(), index);
+                batch.is_cancelled.push(outcome == TradeOutcome::Cancelled);
+            }
+        }
+        let (batches, index) = (&mut self.checkpoint.extension.late_trades.0, &mut self.late_index);
+        if !batch.is_cancelled.is_empty() {
+            batch.iter_keys(final_batch).for_each(|(key, location)| index.insert(key, location));
+            Arc::make_mut(batches).insert(final_batch, Arc::new(batch));
+        }
+        // One batch at a time, so that a new date causes no delay.
+        if batches
+            .values()
+            .next()
+            .is_some_and(|it| it.date.0 < date.0.saturating_sub(retention_days))
+            && let Some((batch_id, batch)) = Arc::make_mut(batches).pop_first()
+        {
+            batch.iter_keys(batch_id).for_each(|(key, location)| index.remove(key, location));
+            index.shrink();
+        }
+    }
+}

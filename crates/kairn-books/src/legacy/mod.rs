@@ -1,0 +1,14 @@
+//! What only the history of rules 1 to 5, and the files of release 0.6.0, need.
+
+pub(crate) mod carried;
+mod carried_record;
+mod checkpoint;
+mod commands;
+mod requests;
+
+pub use self::{
+    carried_record::CarriedRecord,
+    checkpoint::CheckpointFormat2,
+    requests::{FinishedRequest, POLICY_HOLD_KEY, to_final_result},
+};
+pub(crate) use self::{carried_record::CarriedRecorder, requests::EarlyRequests};

@@ -1,0 +1,108 @@
+//! Books the trades of rules 6: the member's own groups, and its counterparties' submissions.
+
+use kairn_protocol::{
+    AgreementMode, LogIndex, Row, RowGroup, RowResult, RowResults, SubmissionNotice, TermsRow,
+    TradeId, TradeInstruction, TradeNumber, TradeRejection,
+};
+
+use crate::{
+    BookedTrade, Books, BooksError,
+    trade_table::{MatchState, NewTrade},
+};
+
+impl Books {
+    pub(crate) fn add_counterparty_trade(
+        &mut self,
+        notice: &SubmissionNotice,
+    ) -> Result<BookedTrade, BooksError> {
+        let SubmissionNotice { number, trade_date, trade_id, terms, is_unmatched, .. } = *notice;
+        let trade = BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
+        // Only an agreement that the member signed lets one submission bind it, whatever a replica says.
+        let is_trusted = !is_unmatched
+            && self.get_agreement_mode(terms.counterparty) == Some(AgreementMode::Trusted);
+        let match_state = if is_trusted { MatchState::NoRecord } else { MatchState::Unmatched };
+        let optional_terms = Some(&notice.optional_terms);
+        self.add_trade(&NewTrade { optional_terms, ..NewTrade::new(&trade, match_state) })?;
+        Ok(trade)
+    }
+
+    pub(crate) fn apply_rows(
+        &mut self,
+        log_index: LogIndex,
+        group: &RowGroup,
+        results: &RowResults,
+        sequence: u64,
+    ) -> Result<(), BooksError> {
+        let mut results = results.iter();
+        for row in group.iter_rows() {
+            let result = results.next().ok_or(BooksError::OutcomeMismatch(sequence))?;
+            match (row?, result?) {
+                (Row::Match { number, .. }, RowResult::Duplicate(matched)) if matched == number => {
+                    self.mark_matched(log_index, number, group.first_version)
+                }
+                (Row::Terms(row), RowResult::Rejected(TradeRejection::ConflictingTerms)) => {
+                    self.apply_conflict(group, &row)?
+                }
+                (_, RowResult::Rejected(_) | RowResult::Deferred(_)) => {}
+                (Row::Terms(row), RowResult::Accepted { number, is_unmatched }) => {
+                    let trade = build_trade(group, &row, number, sequence)?;
+                    let match_state = match is_unmatched {
+                        true => MatchState::UnmatchedWithOwnRecord,
+                        false => MatchState::OwnRecord,
+                    };
+                    let (optional_terms, version) = (row.optional_terms.as_deref(), row.version);
+                    self.add_trade(&NewTrade {
+                        trade: &trade,
+                        optional_terms,
+                        match_state,
+                        version,
+                    })?;
+                    if row.is_held {
+                        self.instruct_trade(number, TradeInstruction::Hold, version)?;
+                    }
+                }
+                (Row::Terms(row), RowResult::Duplicate(number)) => {
+                    let trade = build_trade(group, &row, number, sequence)?;
+                    self.mark_own_record(log_index, &trade, row.version);
+                    if row.is_held {
+                        self.note_row_instruction(number, TradeInstruction::Hold, row.version)?;
+                    }
+                }
+                (Row::Match { .. }, _) => return Err(BooksError::OutcomeMismatch(sequence)),
+            }
+        }
+        results.next().map_or(Ok(()), |_| Err(BooksError::OutcomeMismatch(sequence)))
+    }
+
+    /// A row disputes the trade with its id if that is of the same counterparty, which submitted it.
+    fn apply_conflict(
+        &mut self,
+        group: &RowGroup,
+        row: &TermsRow<&[u8]>,
+    ) -> Result<(), BooksError> {
+        let trade_id = TradeId::from_parts(&group.id_prefix, row.id);
+        let pending =
+            trade_id.and_then(|id| self.find_pending_by_key(group.trade_date, id.compute_key()));
+        let disputed = pending.map(|pending| pending.trade).filter(|trade| {
+            !row.ignores_conflict
+                && !trade.is_own_submission
+                && trade.terms.counterparty == row.terms.counterparty
+        });
+        disputed.map_or(Ok(()), |trade| {
+            self.note_row_instruction(trade.number, TradeInstruction::Dispute, row.version)
+        })
+    }
+}
+
+#[inline]
+fn build_trade(
+    group: &RowGroup,
+    row: &TermsRow<&[u8]>,
+    number: TradeNumber,
+    sequence: u64,
+) -> Result<BookedTrade, BooksError> {
+    let trade_id = TradeId::from_parts(&group.id_prefix, row.id)
+        .ok_or(BooksError::OutcomeMismatch(sequence))?;
+    let (trade_date, terms) = (group.trade_date, row.terms);
+    Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: true })
+}
