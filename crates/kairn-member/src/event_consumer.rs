@@ -170,6 +170,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
     let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
     let (identity, history_epoch) = (*context.identity.lock(), context.history_epoch);
+    books.set_parameters(context.directory.get().parameters());
     let mut apply = move || {
         let mut update = BooksUpdate::default();
         let result = books
