@@ -14,7 +14,6 @@ mod history_epochs;
 mod holds;
 mod id_holds;
 mod identities;
-mod known_issues;
 mod limits;
 mod matching;
 mod model;

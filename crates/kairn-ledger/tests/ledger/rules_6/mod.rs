@@ -4,6 +4,7 @@ mod activation;
 mod caps;
 mod fuzz;
 mod instructions;
+mod known_issues;
 mod matching;
 mod network;
 mod observer;
