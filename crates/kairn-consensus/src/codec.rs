@@ -1,13 +1,18 @@
-//! Lets the owner shorten the payloads of appends on the wire. The log always holds them whole.
+//! Lets the owner see the payloads of appends, and shorten them on the wire. The log holds them whole.
 
 use std::fmt::Debug;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kairn_protocol::ReplicaId;
+use kairn_protocol::{LogIndex, ReplicaId};
 use tonic::Status;
 
 use crate::wire::Envelope;
+
+pub trait AppendObserver: Debug + Send + Sync + 'static {
+    /// Takes each payload as it enters the log. It may never commit. This must not block.
+    fn observe_append(&self, index: LogIndex, payload: &Bytes);
+}
 
 pub trait PayloadCodec: Debug + Send + Sync + 'static {
     /// Returns a shorter form of `payloads`, or `None` to send them whole.

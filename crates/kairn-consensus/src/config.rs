@@ -7,7 +7,10 @@ use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::{codec::PayloadCodec, error::FatalError};
+use crate::{
+    codec::{AppendObserver, PayloadCodec},
+    error::FatalError,
+};
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
@@ -28,6 +31,7 @@ pub struct ConsensusConfig {
     /// Holds the log and the vote.
     pub directory: PathBuf,
     pub payload_codec: Option<Arc<dyn PayloadCodec>>,
+    pub append_observer: Option<Arc<dyn AppendObserver>>,
     pub tuning: ConsensusTuning,
 }
 
@@ -47,6 +51,7 @@ impl ConsensusConfig {
             sole_voter_delay: Duration::ZERO,
             directory,
             payload_codec: None,
+            append_observer: None,
             tuning: ConsensusTuning::default(),
         }
     }

@@ -64,7 +64,7 @@ pub use backup::{
     LogRecord, LogTail, allow_lost_majority, is_lost_majority_allowed, is_snapshot_needed,
     is_snapshot_of_log, restore_log,
 };
-pub use codec::PayloadCodec;
+pub use codec::{AppendObserver, PayloadCodec};
 pub use config::{ConsensusConfig, ConsensusTuning};
 pub use entry::MAX_PAYLOAD_BYTES;
 pub use error::{ConsensusError, FatalError};

@@ -168,6 +168,12 @@ pub(crate) async fn run_replica_with_console(
     relay.update_directory(state.admission.directory());
     let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };
     consensus_config.payload_codec = Some(Arc::new(codec));
+    let (early_preparation, appended_entries) = pipeline::EarlyPreparation::new();
+    let early_preparation = Arc::new(early_preparation);
+    // On one core it would delay the replication, and verify fewer signatures at a time.
+    if core_count > 1 {
+        consensus_config.append_observer = Some(early_preparation.clone());
+    }
     consensus_config.bootstrap_deadline_ms =
         backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
     consensus_config.restored_replicas = backup::find_restored_replicas(
@@ -221,6 +227,7 @@ pub(crate) async fn run_replica_with_console(
         intake: Default::default(),
         proposals: Default::default(),
         final_totals: Default::default(),
+        early_preparation,
         broadcast,
         relay,
         metrics: Default::default(),
@@ -243,7 +250,14 @@ pub(crate) async fn run_replica_with_console(
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let supervisor =
         Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
-    pipeline::start_stages(&node, &supervisor, output, state.trade_index, history, state.index);
+    pipeline::start_stages(
+        &node,
+        &supervisor,
+        (appended_entries, output),
+        state.trade_index,
+        history,
+        state.index,
+    );
     if let Some(console) = console {
         console.attach_node(&node);
     }

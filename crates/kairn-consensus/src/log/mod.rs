@@ -25,6 +25,7 @@ pub(crate) use self::{
     view::LogView,
 };
 use crate::{
+    codec::AppendObserver,
     config::ConsensusConfig,
     entry::{Entry, get_next_index},
     error::FatalError,
@@ -57,6 +58,7 @@ pub(crate) struct LogStore {
     durable_log_id: watch::Receiver<Option<LogId>>,
     write_times: Arc<Mutex<WriteTimes>>,
     cache_bytes: u64,
+    append_observer: Option<Arc<dyn AppendObserver>>,
     has_abandoned_log: bool,
     /// Whether the process started with the operator's permission to lose a majority.
     pub is_lost_majority_allowed: bool,
@@ -88,6 +90,7 @@ impl LogStore {
             durable_log_id: durable_log_id.subscribe(),
             write_times: Arc::default(),
             cache_bytes: config.tuning.log_cache_bytes,
+            append_observer: config.append_observer.clone(),
             has_abandoned_log: disk.metadata.has_abandoned_log(),
             is_lost_majority_allowed: disk.is_lost_majority_allowed,
             last_vote_write: Arc::default(),
@@ -179,6 +182,11 @@ impl LogStore {
         let durable_end_index = get_next_index(self.get_durable_log_id());
         if self.lock_view().count_bytes_from(durable_end_index) > MAX_UNSYNCED_BYTES {
             self.flush().await?;
+        }
+        if let Some(observer) = &self.append_observer {
+            for entry in entries.iter().filter(|entry| !entry.payload.is_empty()) {
+                observer.observe_append(entry.header.log_id.index, &entry.payload);
+            }
         }
         let mut view = self.lock_view();
         entries.iter().for_each(|entry| view.append(entry.clone()));

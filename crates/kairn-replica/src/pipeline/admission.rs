@@ -109,6 +109,7 @@ impl AdmissionStage {
         // The genesis state has index 0 too, like the log's first entry.
         let last_index = node.admission_progress.borrow().index;
         assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
+        node.early_preparation.drop_entries(index);
         self.applied_term = Some(point.get_term());
         self.commit_epoch.get_or_insert_with(|| node.consensus.get_vote_epoch());
         let Some((mut entry, lookup)) = entry else {

@@ -2,6 +2,7 @@
 //! an acknowledgement: preparation (in parallel; it changes no state), `Admission` and `Settlement`.
 
 mod admission;
+mod early_preparation;
 mod settlement;
 
 use std::sync::Arc;
@@ -15,10 +16,18 @@ use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::PreparedEntry;
 use kairn_protocol::{LogIndex, ReplicaId};
 use kairn_storage::{History, PartialLookup, TradeIndex};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 use tokio_stream::wrappers::ReceiverStream;
 
-use self::{admission::AdmissionStage, settlement::SettlementStage};
+pub(crate) use self::early_preparation::EarlyPreparation;
+use self::{
+    admission::AdmissionStage,
+    early_preparation::{EarlyEntry, prepare_appended_entries},
+    settlement::SettlementStage,
+};
 use crate::{
     ReplicaError, node::Node, relay::prepare_payloads, split::split_by_size, startup::Supervisor,
 };
@@ -48,7 +57,7 @@ enum Prepared {
 pub(crate) fn start_stages(
     node: &Arc<Node>,
     supervisor: &Supervisor,
-    output: mpsc::Receiver<Output>,
+    (appended_entries, output): (mpsc::Receiver<Arc<EarlyEntry>>, mpsc::Receiver<Output>),
     trade_index: TradeIndex,
     history: History,
     index: LogIndex,
@@ -58,6 +67,8 @@ pub(crate) fn start_stages(
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);
     supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
+    let early_preparation = prepare_appended_entries(node.clone(), appended_entries);
+    node.environment.spawn_worker("preparation", supervisor.supervise(early_preparation));
     node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
     node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
 }
@@ -101,23 +112,31 @@ fn prepare_committed(
     node: &Node,
     committed: Vec<Committed>,
 ) -> Result<PreparedEntries, ReplicaError> {
+    let start = Instant::now();
     let payloads = committed.iter().filter_map(|entry| entry.payload.as_ref());
     node.snapshots.add_log_bytes(payloads.clone().map(|payload| payload.len() as u64).sum());
     let payloads =
-        committed.iter().filter_map(|it| Some((it.point.get_index(), it.payload.as_deref()?)));
-    let prepared = prepare_payloads(node, payloads).map_err(|error| {
+        committed.iter().filter_map(|it| Some((it.point.get_index(), it.payload.as_ref()?)));
+    let take_early =
+        |(index, payload)| (index, payload, node.early_preparation.take_entry(index, payload));
+    let entries = Vec::from_iter(payloads.map(take_early));
+    let late_payloads = entries.iter().filter(|it| it.2.is_none()).map(|it| &it.1[..]);
+    let late = prepare_payloads(node, late_payloads).map_err(|error| {
         ReplicaError::Config(format!(
             "the log holds an entry that this version cannot read: {error}"
         ))
     })?;
     let trade_index = node.trade_index.read().clone();
-    let mut prepared = prepared.into_iter().map(|entry| {
+    let mut late = late.into_iter();
+    let mut prepared = entries.into_iter().map(|(index, _, early)| {
+        let prepared = early.or_else(|| late.next()).expect("each payload is prepared once");
+        let entry = prepared.register_origins(node, index, start);
         // After a failure `Admission` does the whole lookup, and reports a failure of its own.
         let lookup = trade_index.start_lookup(entry.lookups()).unwrap_or_default();
         (entry, lookup)
     });
     let entries = committed
-        .into_iter()
-        .map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));
+        .iter()
+        .map(|entry| (entry.point.clone(), entry.payload.as_ref().and_then(|_| prepared.next())));
     Ok(entries.collect())
 }

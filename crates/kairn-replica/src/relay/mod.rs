@@ -35,7 +35,7 @@ use self::replies::PreparedOrigins;
 pub(crate) use self::{
     codec::ManifestCodec,
     forward::forward_own_commands,
-    replies::{RelayedReply, deliver_replies, prepare_payloads},
+    replies::{PreparedPayload, RelayedReply, deliver_replies, prepare_payloads},
 };
 use crate::node::Node;
 

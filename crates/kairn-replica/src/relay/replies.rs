@@ -23,7 +23,7 @@ const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(30);
 /// A leader with fewer cores has no time to answer the gateways.
 const MIN_ANSWERING_CORES: usize = 2;
 
-/// The origins of one entry's commands, and when its preparation started and ended.
+/// The origins of one entry's commands, and from when to when it waited for its preparation.
 #[derive(Clone)]
 pub(super) struct PreparedOrigins {
     origins: Arc<[Origin]>,
@@ -40,6 +40,29 @@ struct Origin {
     route: Option<(GatewayId, PublicKey)>,
 }
 
+pub(crate) struct PreparedPayload {
+    entry: PreparedEntry,
+    /// `None` for a control entry.
+    origins: Option<Arc<[Origin]>>,
+}
+
+impl PreparedPayload {
+    /// Lets [`deliver_replies`] route the replies of the committed entry at `index`, which has waited for
+    /// its preparation since `start`.
+    pub fn register_origins(self, node: &Node, index: LogIndex, start: Instant) -> PreparedEntry {
+        if let Some(origins) = self.origins {
+            let end = Instant::now();
+            node.relay.hop_stats.lock().record_message(
+                Hop::Verification,
+                end - start,
+                origins.len(),
+            );
+            node.relay.origins.lock().insert(index, PreparedOrigins { origins, start, end });
+        }
+        self.entry
+    }
+}
+
 pub(crate) struct RelayedReply {
     pub key: WaiterKey,
     pub member_key: PublicKey,
@@ -51,13 +74,12 @@ pub(crate) struct RelayedReply {
 /// release 0.5.0 logged.
 pub(crate) fn prepare_payloads<'a>(
     node: &Node,
-    payloads: impl Iterator<Item = (LogIndex, &'a [u8])>,
-) -> Result<Vec<PreparedEntry>, DecodeError> {
+    payloads: impl Iterator<Item = &'a [u8]>,
+) -> Result<Vec<PreparedPayload>, DecodeError> {
     let (mut entries, mut endorsements, mut origins) = (Vec::new(), Vec::new(), Vec::new());
-    let start = Instant::now();
-    for (index, payload) in payloads {
+    for payload in payloads {
         let decoded = decode_entry(payload)?;
-        origins.extend(list_origins(&decoded.0, &decoded.1).map(|it| (index, it)));
+        origins.push(list_origins(&decoded.0, &decoded.1));
         entries.push(decoded.0);
         endorsements.push(decoded.1);
     }
@@ -77,15 +99,11 @@ pub(crate) fn prepare_payloads<'a>(
     };
     let prepared =
         prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key, verify_items);
-    let (end, command_count) = (Instant::now(), origins.iter().map(|(_, it)| it.len()).sum());
-    if command_count > 0 {
-        node.relay.hop_stats.lock().record_message(Hop::Verification, end - start, command_count);
-    }
-    let origins = origins
+    Ok(prepared
         .into_iter()
-        .map(|(index, origins)| (index, PreparedOrigins { origins, start, end }));
-    node.relay.origins.lock().extend(origins);
-    Ok(prepared)
+        .zip(origins)
+        .map(|(entry, origins)| PreparedPayload { entry, origins })
+        .collect())
 }
 
 fn list_origins(entry: &Entry, endorsements: &[Option<Endorsement>]) -> Option<Arc<[Origin]>> {

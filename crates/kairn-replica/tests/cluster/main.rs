@@ -15,4 +15,5 @@ mod overload;
 mod repair;
 mod replica_changes;
 mod second_processes;
+mod streams;
 mod timelines;
