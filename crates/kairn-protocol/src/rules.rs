@@ -129,8 +129,6 @@ define_capabilities! {
         RedemptionEvents,
         /// A command can name the only history epoch in which it applies.
         EpochBoundCommands,
-        /// History chunks and the trade-id index are written in stored format 2.
-        StoredFormat2,
     }
     5 => {
         /// No tag in the log replaces a command's signature.

@@ -81,7 +81,6 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
     let environment = Environment::from_system();
     let store = SnapshotStore::open(&environment, directory)?;
     let mut index = TradeIndex::open(&environment, &store, TradeIndexOptions::default(), &[])?;
-    index.get_reader().enable_format_2();
     let build_trade = |number: u64| {
         let (buyer, seller) = (MemberId(1), MemberId(319));
         let record = TradeRecord { number: TradeNumber(number), terms_hash: 3, buyer, seller };

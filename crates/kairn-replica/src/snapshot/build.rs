@@ -6,9 +6,7 @@ use kairn_ledger::SettlementSnapshot;
 use kairn_protocol::{BatchId, encode};
 use kairn_storage::Snapshot;
 
-use super::{
-    AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot, select_stored_format,
-};
+use super::{AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot};
 use crate::{
     ReplicaError,
     backup::is_epoch_pending,
@@ -70,7 +68,6 @@ async fn build_snapshot(
         "a snapshot of batch {} is ahead of the history, at batch {sealed_batch}",
         chain.batch_id
     );
-    select_stored_format(node, chain.batch_id);
     let mut writer = node.snapshots.store.create_state_file()?;
     admission.write_snapshot(&mut writer)?;
     // While this copy lives, the stage copies whatever it changes.

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kairn_consensus::{ApplyPoint, SnapshotPoint};
 use kairn_ledger::{Admission, SettlementSnapshot};
-use kairn_protocol::{Attestation, BatchId, Capability, Digest, LogIndex, decode, encode};
+use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, decode, encode};
 use kairn_storage::{IndexCheckpoint, Snapshot, SnapshotStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -53,14 +53,6 @@ fn decode_metadata(metadata: &[u8]) -> Result<Metadata, ReplicaError> {
     decode(metadata).map_err(|error| {
         ReplicaError::Config(format!("this version cannot read the snapshot: {error}"))
     })
-}
-
-/// Gives new trade dates index files of format 2 if the settled batch `batch_id` has rules 4. A replay
-/// of a log from before those rules must reproduce the files of its certified snapshots.
-fn select_stored_format(node: &Node, batch_id: BatchId) {
-    if node.get_directory().get_rules(batch_id).has(Capability::StoredFormat2) {
-        node.trade_index.read().enable_format_2();
-    }
 }
 
 /// Returns what consensus needs to offer `snapshot` to other replicas.
@@ -111,7 +103,6 @@ impl Snapshots {
 
     /// Records that the stages were loaded from the latest snapshot, taken after `batch_id`.
     pub fn note_restored(&self, node: &Node, batch_id: BatchId) {
-        select_stored_format(node, batch_id);
         let mut state = self.state.lock();
         (state.requested_batch, state.published_batch) = (batch_id, batch_id);
         if let Some(snapshot) = self.store.get_latest() {

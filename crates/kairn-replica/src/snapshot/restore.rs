@@ -9,7 +9,7 @@ use kairn_coordinator::rejoin::compute_epoch;
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Capability, Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, ReplicaId, decode,
+    Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, ReplicaId, decode,
     is_attested_by_majority, is_in_history,
 };
 use kairn_storage::{
@@ -157,10 +157,6 @@ pub(crate) async fn download_snapshot(
         own_epochs.any(|epoch| is_in_history(state.admission.history_epochs(), epoch, own_index)),
         FatalError::AbandonedHistory { index: own_index }
     );
-    // The node gets this index only after `note_restored` has selected the stored format.
-    if state.admission.get_active_rules().has(Capability::StoredFormat2) {
-        state.trade_index.get_reader().enable_format_2();
-    }
     node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
     Ok(state)
 }

@@ -65,11 +65,9 @@ impl RowFormat {
     }
 
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
-        if self.layout.is_packed {
-            output.put_u64_le(self.base_number);
-            output.put_u8(self.member_bits as u8);
-            output.put_slice(self.widths.as_flattened());
-        }
+        output.put_u64_le(self.base_number);
+        output.put_u8(self.member_bits as u8);
+        output.put_slice(self.widths.as_flattened());
     }
 
     /// `input` has [`Self::get_encoded_length`] bytes.
@@ -88,9 +86,6 @@ impl RowFormat {
         let (classifier, implied_bits) = (Classifier::new(widths), layout.count_implied_bits());
         move |entries, block| {
             block.clear();
-            if !layout.is_packed {
-                return block.extend_from_slice(entries.as_flattened());
-            }
             // The implied bits leave room for the classes.
             block.resize(size_of_val(entries) + WRITER_SLACK_BYTES, 0);
             let (mut writer, mut number) = (BitWriter::new(block), base_number);

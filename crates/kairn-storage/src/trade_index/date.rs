@@ -297,22 +297,22 @@ impl DateIndex {
         Ok(checksum)
     }
 
-    pub(super) fn get_run_bits(&self) -> u32 {
-        self.layout.run_bits
+    pub(super) fn get_layout(&self) -> Layout {
+        self.layout
     }
 
     pub(super) fn count_runs(&self) -> usize {
         self.runs.read().runs.len()
     }
 
-    /// Returns an index of the same entries, whose runs have `2^run_bits` of them.
+    /// Returns an index of the same entries in format 2, whose runs have `2^run_bits` of them.
     pub(super) fn rewrite_runs(
         &self,
         run_bits: u32,
         store: &SnapshotStore,
         spare: &SpareBuffers,
     ) -> Result<Self> {
-        let index = Self::new(self.date, Layout { run_bits, ..self.layout });
+        let index = Self::new(self.date, Layout { run_bits, is_packed: true, ..self.layout });
         self.scan_entries(|entries| {
             let records = entries.iter().map(|it| (self.date, decode_key(it), decode_record(it)));
             index.insert(&records.collect::<Vec<_>>(), spare);

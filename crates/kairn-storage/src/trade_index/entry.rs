@@ -44,7 +44,7 @@ pub(super) struct Layout {
     /// Secret from members, who could otherwise search for ids whose keys share a bucket.
     pub salt: u64,
     pub run_bits: u32,
-    /// Whether the date has format 2.
+    /// Whether the date has format 2. No file of format 1 is written.
     pub is_packed: bool,
 }
 

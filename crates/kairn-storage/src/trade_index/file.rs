@@ -46,9 +46,9 @@ impl Header {
 
     pub(super) fn create_file(&self, store: &SnapshotStore) -> Result<FileWriter> {
         let Self { date, layout: Layout { salt, run_bits, is_packed }, ordinals } = self.clone();
+        assert!(is_packed, "date {date} of format 1 is rewritten before it gets an entry");
         let words = [date.0.into(), salt, run_bits.into(), ordinals.start, ordinals.end];
-        let format = if is_packed { FORMAT } else { Format { version: 1, ..FORMAT } };
-        store.create_file(&format.encode_header(words))
+        store.create_file(&FORMAT.encode_header(words))
     }
 
     pub(super) fn count_entries(&self) -> u64 {
@@ -200,15 +200,11 @@ impl Run {
             encode_block(&block_entries, &mut block);
             let offset = HEADER_BYTES + header.get_summary_bytes() + blocks.len();
             blocks.extend_from_slice(&block);
-            if layout.is_packed {
-                block.extend_from_slice(fingerprints[range].as_flattened());
-            }
+            block.extend_from_slice(fingerprints[range].as_flattened());
             blocks.extend(header.compute_checksum(&block, offset));
             block_offsets.push(blocks.len() as u32);
         }
-        if layout.is_packed {
-            block_offsets.iter().for_each(|offset| summary.put_u32_le(*offset));
-        }
+        block_offsets.iter().for_each(|offset| summary.put_u32_le(*offset));
         row_format.encode(summary);
         summary.extend(header.compute_checksum(summary, HEADER_BYTES));
         let mut writer = header.create_file(store)?;

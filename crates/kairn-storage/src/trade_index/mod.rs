@@ -17,10 +17,7 @@ mod spare;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Weak},
     thread,
 };
 
@@ -69,7 +66,6 @@ struct Shared {
     store: SnapshotStore,
     failure: FailureLatch,
     spare: SpareBuffers,
-    is_format_2_enabled: AtomicBool,
     dates: RwLock<BTreeMap<TradeDate, Arc<DateIndex>>>,
     /// Freeing a date takes milliseconds, so the worker does it.
     dropped_dates: Mutex<Vec<Arc<DateIndex>>>,
@@ -192,7 +188,6 @@ impl TradeIndex {
             store: store.clone(),
             failure: FailureLatch::default(),
             spare: SpareBuffers::default(),
-            is_format_2_enabled: AtomicBool::new(false),
             dates: RwLock::new(dates),
             dropped_dates: Mutex::default(),
         });
@@ -226,7 +221,7 @@ impl TradeIndex {
         for records in records.chunk_by(|left, right| left.0 == right.0) {
             let date = records[0].0;
             let index = self.shared.get_date(date).unwrap_or_else(|| self.create_date(date));
-            let index = self.enlarge_runs(date, index)?;
+            let index = self.update_layout(date, index)?;
             index.insert(records, &self.shared.spare);
             if index.count_full_memtables() > 0 || self.shared.spare.is_refill_due() {
                 self.worker.wake();
@@ -239,14 +234,15 @@ impl TradeIndex {
     }
 
     /// Rewrites a date with small runs if it has too many, or if another setting of `run_bits`, on
-    /// this node or on the source of its snapshot, has chosen them.
-    fn enlarge_runs(&self, date: TradeDate, index: Arc<DateIndex>) -> Result<Arc<DateIndex>> {
-        let (old_bits, shared) = (index.get_run_bits(), &self.shared);
+    /// this node or on the source of its snapshot, has chosen them. Also rewrites a date of format 1,
+    /// which is only read.
+    fn update_layout(&self, date: TradeDate, index: Arc<DateIndex>) -> Result<Arc<DateIndex>> {
+        let (old_bits, shared) = (index.get_layout().run_bits, &self.shared);
         let has_too_many_runs =
             old_bits < MIN_LARGE_RUN_BITS && index.count_runs() >= self.options.max_small_runs;
         let run_bits =
             self.options.run_bits.max(old_bits + u32::from(has_too_many_runs) * RUN_BITS_INCREMENT);
-        if old_bits >= MIN_LARGE_RUN_BITS.min(run_bits) {
+        if old_bits >= MIN_LARGE_RUN_BITS.min(run_bits) && index.get_layout().is_packed {
             return Ok(index);
         }
         let index = Arc::new(
@@ -262,7 +258,7 @@ impl TradeIndex {
         let layout = Layout {
             salt: self.environment.generate_u64(),
             run_bits: self.options.run_bits,
-            is_packed: self.shared.is_format_2_enabled.load(Ordering::Relaxed),
+            is_packed: true,
         };
         let index = Arc::new(DateIndex::new(date, layout));
         self.shared.dates.write().insert(date, Arc::clone(&index));
@@ -328,12 +324,6 @@ impl TradeIndexReader {
     /// Fails if a write has failed, also in the background. It does not block.
     pub fn check_writes(&self) -> Result<()> {
         self.0.failure.check()
-    }
-
-    /// Gives each date that starts from now on the smaller runs of format 2. The format is part of
-    /// the snapshot's digest, so every replica must call it at the same batch.
-    pub fn enable_format_2(&self) {
-        self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
     }
 
     pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {

@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use kairn_platform::Environment;
 use kairn_protocol::{IndexChecksum, MemberId, TradeDate, TradeKey, TradeNumber, TradeRecord};
@@ -63,7 +63,6 @@ pub fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeInd
     let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
     let (trade_count, files) = latest.unwrap_or_default();
     let index = TradeIndex::open(environment, &store, SMALL_RUNS, &files)?;
-    index.get_reader().enable_format_2();
     Ok((store, index, trade_count))
 }
 
@@ -75,10 +74,7 @@ async fn lookups_are_exact_across_memtables_runs_and_locators() {
         let options = TradeIndexOptions { run_bits, ..SMALL_RUNS };
         let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
         for start in (0..trade_count).step_by(1000) {
-            // The first date has format 1, and the second format 2.
-            insert_trades(&mut index, start..start + 100).unwrap();
-            index.get_reader().enable_format_2();
-            insert_trades(&mut index, start + 100..start + 1000).unwrap();
+            insert_trades(&mut index, start..start + 1000).unwrap();
             check_lookups(&index, start..start + 2000, start + 1000).unwrap();
             tokio::task::yield_now().await;
         }
@@ -156,17 +152,24 @@ async fn crash_keeps_the_published_checkpoint_and_replay_restores_the_rest() {
 }
 
 #[tokio::test]
-async fn date_of_format_1_continues_beside_format_2_after_a_crash_at_any_step() {
+async fn date_of_format_1_is_read_and_then_rewritten_with_a_crash_at_any_step() {
+    // Release 0.6.0's writer of format 1 stored the first 240 trades, in three runs and two deltas.
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/index-format-1");
+    let source = SnapshotStore::open(&Environment::from_system(), &fixture).unwrap();
     crash_at_every_operation(
         2,
         |environment, _, published_count: &mut u64| {
             let store = open_store(environment)?;
-            let mut index = TradeIndex::open(environment, &store, SMALL_RUNS, &[])?;
-            for trade_count in [90, 400] {
+            let mut download = store.begin_download(source.get_latest().unwrap().to_manifest())?;
+            run_download(&source, &mut download)?;
+            store.publish(download.finish()?)?;
+            *published_count = 240;
+            let (store, mut index, _) = open_latest(environment)?;
+            check_contents(&index, 240)?;
+            for trade_count in [290, 400] {
                 insert_trades(&mut index, *published_count..trade_count)?;
                 publish_checkpoint(&store, index.checkpoint(), trade_count)?;
                 *published_count = trade_count;
-                index.get_reader().enable_format_2();
             }
             Ok(())
         },
@@ -190,7 +193,6 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
             let (trade_count, files) = latest.unwrap_or_default();
             let options = TradeIndexOptions { run_bits, max_small_runs };
             let index = TradeIndex::open(environment, &store, options, &files)?;
-            index.get_reader().enable_format_2();
             Result::Ok((store, index, trade_count))
         };
         crash_at_every_operation(
