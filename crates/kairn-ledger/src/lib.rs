@@ -30,7 +30,7 @@ mod settlement;
 mod snapshot;
 mod trade_map;
 
-pub use admission::{Admission, AdmissionOutput};
+pub use admission::{Admission, AdmissionOutput, ExpectedMatches};
 pub use admitted::{AdmittedEntry, Reply};
 pub use book_change::FinalTotals;
 pub use directory::{Directory, InvalidGenesis};

@@ -1,6 +1,6 @@
 //! A map by trade number, whose clone is a cheap snapshot.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use kairn_protocol::{TradeNumber, prefetch_line};
 
@@ -159,6 +159,14 @@ impl<T: Clone> TradeMap<T> {
             page.compact_values();
         }
         value
+    }
+
+    /// Returns a clone that has all of `numbers`, and few others.
+    pub fn clone_range(&self, numbers: &RangeInclusive<TradeNumber>) -> Self {
+        let [first, last] = [numbers.start(), numbers.end()].map(|it| split_number(*it).0);
+        let pages = self.pages.range(first..).take_while(|(key, _)| **key <= last);
+        let pages = BTreeMap::from_iter(pages.map(|(key, page)| (*key, Arc::clone(page))));
+        Self { length: pages.values().map(|page| page.live_count).sum(), pages }
     }
 
     /// Returns the entries in ascending order of number.

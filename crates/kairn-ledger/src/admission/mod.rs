@@ -25,6 +25,7 @@ use kairn_protocol::{
     TradeRecord,
 };
 
+pub use self::intake::ExpectedMatches;
 use self::{
     control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
@@ -312,6 +313,15 @@ impl Admission {
     /// stay in memory.
     pub fn is_match_expected(&self, number: TradeNumber) -> bool {
         self.intake.as_ref().is_some_and(|intake| intake.unmatched.contains(number))
+    }
+
+    /// Returns those of `numbers` for which [`Self::is_match_expected`] holds. It takes one reference count
+    /// for each 4,096 numbers.
+    pub fn copy_expected_matches(
+        &self,
+        numbers: RangeInclusive<TradeNumber>,
+    ) -> Option<ExpectedMatches> {
+        Some(self.intake.as_ref()?.unmatched.copy_range(numbers))
     }
 
     /// Returns the directory. While the caller holds a clone, each change makes a new `Arc`.

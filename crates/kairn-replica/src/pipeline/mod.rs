@@ -2,6 +2,7 @@
 //! an acknowledgement: preparation (in parallel; it changes no state), `Admission` and `Settlement`.
 
 mod admission;
+mod expected_matches;
 mod settlement;
 
 use std::sync::Arc;
@@ -60,6 +61,8 @@ pub(crate) fn start_stages(
     supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
     node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
     node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+    let retention = supervisor.supervise(expected_matches::retain_expected_records(node.clone()));
+    node.environment.spawn_worker("index-retention", retention);
 }
 
 async fn prepare_output(

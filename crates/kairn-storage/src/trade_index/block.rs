@@ -59,6 +59,11 @@ impl RowFormat {
         Self { layout, base_number: base_number.0, member_bits, widths }
     }
 
+    /// Returns the number of the run's first entry, or 0 in format 1.
+    pub(super) fn get_base_number(&self) -> TradeNumber {
+        TradeNumber(self.base_number)
+    }
+
     /// Returns the number of bytes that [`Self::encode`] appends.
     pub(super) fn get_encoded_length(layout: Layout) -> usize {
         if layout.is_packed { size_of::<u64>() + 1 + size_of::<[Widths; VALUE_COUNT]>() } else { 0 }

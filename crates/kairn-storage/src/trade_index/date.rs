@@ -1,8 +1,14 @@
 //! The index of one trade date.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
 
-use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeNumber, TradeRecord};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::{
@@ -10,7 +16,8 @@ use super::{
     entry::{Entry, KeyHash, Layout, decode_key, decode_record, encode_entry},
     file::{Delta, Header, Run},
     locator::Locator,
-    memtable::Memtable,
+    memtable::{Memtable, SharedMemtable},
+    retained::{ListExpected, RetainedEntries},
     spare::SpareBuffers,
 };
 use crate::{Result, SnapshotStore, StoredFile};
@@ -21,8 +28,8 @@ const MIN_RUNS_PER_LOAD: usize = 64;
 const MAX_LOAD_COUNT: usize = 3;
 /// The number of entries that are copied from the active memtable under one acquisition.
 const ENTRIES_PER_COPY: usize = 4096;
-
-type SharedMemtable = Arc<RwLock<Memtable>>;
+/// If the updates fall behind, a run after this many unfiltered ones does not retain its memtable.
+const MAX_UNFILTERED_RUNS: usize = 8;
 
 #[derive(Default)]
 struct Runs {
@@ -39,6 +46,9 @@ pub(super) struct DateIndex {
     /// The last one is active. The others are full, and wait to become runs.
     memtables: RwLock<VecDeque<SharedMemtable>>,
     runs: RwLock<Runs>,
+    /// Whether a new run retains its memtable.
+    is_retaining: AtomicBool,
+    block_read_count: AtomicU64,
 }
 
 /// The entries that a date had at one time. A memtable only grows, so its length is enough.
@@ -61,7 +71,9 @@ impl DateIndex {
         deltas: Vec<Delta>,
     ) -> Self {
         let memtables = RwLock::new([Arc::new(RwLock::new(memtable))].into());
-        Self { date, layout, deltas: Mutex::new(deltas), memtables, runs: RwLock::new(runs) }
+        let (deltas, runs) = (Mutex::new(deltas), RwLock::new(runs));
+        let (is_retaining, block_read_count) = Default::default();
+        Self { date, layout, deltas, memtables, runs, is_retaining, block_read_count }
     }
 
     /// `files` are all files of one date, in order. `summaries` is scratch space.
@@ -180,6 +192,11 @@ impl DateIndex {
             });
         });
         drop(runs);
+        for (position, hash, run) in &candidates {
+            let record = &mut records[*position];
+            *record = record.or_else(|| run.retained.find_record(keys[*position].1, *hash));
+        }
+        candidates.retain(|(position, ..)| records[*position].is_none());
         for candidates in candidates.chunks(PREFETCH_KEYS) {
             // Blocks that are not in the page cache then wait for the disk together.
             for (_, hash, run) in &candidates[1..] {
@@ -187,6 +204,7 @@ impl DateIndex {
             }
             for (position, _, run) in candidates {
                 if records[*position].is_none() {
+                    self.block_read_count.fetch_add(1, Ordering::Relaxed);
                     records[*position] = run.find_record(keys[*position].1, &mut buffer)?;
                 }
             }
@@ -245,14 +263,54 @@ impl DateIndex {
         assert_eq!(memtable.first_ordinal, flushed_count, "a date's runs are consecutive");
         let header = self.build_header(memtable.first_ordinal, memtable.entries.len());
         let mut summary = Vec::new();
-        self.add_run(Run::write(store, header, &memtable.entries, &mut summary)?, &summary);
+        let mut run = Run::write(store, header, &memtable.entries, &mut summary)?;
+        if self.is_retaining.load(Ordering::Relaxed) && !self.is_filtering_behind() {
+            run.retained = RetainedEntries::from_memtable(Arc::clone(&oldest));
+        }
+        self.add_run(run, &summary);
         self.memtables.write().pop_front();
         deltas.clear();
         drop(memtable);
-        if let Some(memtable) = Arc::into_inner(oldest) {
-            spare.recycle_entries(memtable.into_inner().entries);
-        }
+        spare.recycle_memtable(oldest);
         Ok(())
+    }
+
+    fn is_filtering_behind(&self) -> bool {
+        let runs = &self.runs.read().runs;
+        runs.iter().filter(|run| run.retained.is_unfiltered()).count() >= MAX_UNFILTERED_RUNS
+    }
+
+    /// See [`super::retained`]. If `may_load`, it reads at most one file, and returns whether it did.
+    pub(super) fn update_retained_entries(
+        &self,
+        list_expected: ListExpected,
+        spare: &SpareBuffers,
+        may_load: bool,
+    ) -> Result<bool> {
+        self.is_retaining.store(true, Ordering::Relaxed);
+        let runs = self.runs.read().runs.clone();
+        runs.iter().for_each(|run| run.retained.filter_entries(self.layout, list_expected, spare));
+        // Numbers ascend with the entries, except within one log entry. A run of format 1 has no first one.
+        let oldest_memtable = Arc::clone(&self.memtables.read()[0]);
+        let next_entry = oldest_memtable.read().entries.first().map(decode_record);
+        let mut end = next_entry.map_or(TradeNumber(u64::MAX), |record| record.number);
+        for run in runs.iter().rev().filter(|_| may_load && self.layout.is_packed) {
+            let first = run.get_first_number();
+            let numbers = first..=std::mem::replace(&mut end, first);
+            let scan_file = |visit: &mut dyn FnMut(&Entry)| run.scan_entries(visit);
+            if run.retained.load_entries(self.layout, numbers, list_expected, scan_file)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn count_retained_entries(&self) -> usize {
+        self.runs.read().runs.iter().map(|run| run.retained.count_entries()).sum()
+    }
+
+    pub(super) fn count_block_reads(&self) -> u64 {
+        self.block_read_count.load(Ordering::Relaxed)
     }
 
     fn add_run(&self, run: Run, summary: &[u8]) {

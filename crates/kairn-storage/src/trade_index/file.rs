@@ -6,12 +6,13 @@
 use std::ops::Range;
 
 use bytes::BufMut;
-use kairn_protocol::{TradeDate, TradeKey, TradeRecord, prefetch_line};
+use kairn_protocol::{TradeDate, TradeKey, TradeNumber, TradeRecord, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     block::RowFormat,
     entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record},
+    retained::RetainedEntries,
 };
 use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
 
@@ -138,6 +139,7 @@ pub(super) struct Run {
     /// Where each block starts, and the last one ends, after the summary.
     block_offsets: Vec<u32>,
     row_format: RowFormat,
+    pub retained: RetainedEntries,
 }
 
 impl Run {
@@ -211,7 +213,8 @@ impl Run {
         writer.append(summary)?;
         writer.append(&blocks)?;
         block_offsets.shrink_to_fit();
-        Ok(Self { header, stored: writer.finish()?, boundaries, block_offsets, row_format })
+        let (stored, retained) = (writer.finish()?, RetainedEntries::default());
+        Ok(Self { header, stored, boundaries, block_offsets, row_format, retained })
     }
 
     /// Reads only the run's summary, into `summary`.
@@ -238,11 +241,18 @@ impl Run {
                 .is_sorted_by(|start, end| *start as usize + CHECKSUM_BYTES <= *end as usize);
         let row_format = &summary[length - RowFormat::get_encoded_length(header.layout)..];
         match RowFormat::decode(header.layout, row_format).filter(|_| is_valid) {
-            Some(row_format) => Ok(Self { header, stored, boundaries, block_offsets, row_format }),
+            Some(row_format) => {
+                let retained = RetainedEntries::default();
+                Ok(Self { header, stored, boundaries, block_offsets, row_format, retained })
+            }
             None => {
                 Err(stored.file.build_corruption_error("invalid block boundaries or row format"))
             }
         }
+    }
+
+    pub(super) fn get_first_number(&self) -> TradeNumber {
+        self.row_format.get_base_number()
     }
 
     fn get_block_range(&self, shard: usize) -> Range<usize> {

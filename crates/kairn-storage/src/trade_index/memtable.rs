@@ -3,7 +3,10 @@
 //! The table is hand-written because lookups must touch their slots ahead of time, which library
 //! tables do not expose.
 
+use std::sync::Arc;
+
 use kairn_protocol::{TradeKey, TradeRecord, prefetch_line};
+use parking_lot::RwLock;
 
 use super::{
     entry::{Entry, KeyHash, Layout, decode_key, decode_record},
@@ -17,6 +20,8 @@ const INITIAL_SLOT_COUNT: usize = 64;
 /// A table that outgrows this size gets its final size at once, so that no large one is rehashed.
 const MAX_REHASHED_SLOT_COUNT: usize = 1 << 16;
 
+pub(super) type SharedMemtable = Arc<RwLock<Memtable>>;
+
 pub(super) struct Memtable {
     layout: Layout,
     /// The number of earlier entries of the trade date.
@@ -29,6 +34,15 @@ pub(super) struct Memtable {
 impl Memtable {
     pub(super) fn new(layout: Layout, first_ordinal: u64) -> Self {
         Self { layout, first_ordinal, entries: Vec::new(), slots: vec![0; INITIAL_SLOT_COUNT] }
+    }
+
+    /// Returns a table without spare capacity, for lookups only.
+    pub(super) fn from_entries(layout: Layout, mut entries: Vec<Entry>) -> Self {
+        entries.shrink_to_fit();
+        let slots = vec![0; (2 * entries.len()).next_power_of_two()];
+        let mut memtable = Self { layout, first_ordinal: 0, entries, slots };
+        memtable.fill_slots(0);
+        memtable
     }
 
     pub(super) fn count_free_entries(&self) -> usize {
@@ -84,6 +98,10 @@ impl Memtable {
             first_position = 0;
         }
         self.entries.extend(entries);
+        self.fill_slots(first_position);
+    }
+
+    fn fill_slots(&mut self, first_position: usize) {
         let mut hashes = [KeyHash::default(); super::PREFETCH_KEYS];
         for start in (first_position..self.entries.len()).step_by(hashes.len()) {
             let hashes = &mut hashes[..super::PREFETCH_KEYS.min(self.entries.len() - start)];

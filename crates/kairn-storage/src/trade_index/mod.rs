@@ -13,10 +13,12 @@ mod entry;
 mod file;
 mod locator;
 mod memtable;
+mod retained;
 mod spare;
 
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{Arc, Weak},
     thread,
 };
@@ -25,7 +27,9 @@ use date::{DateCheckpoint, DateIndex};
 use entry::Layout;
 use file::Header;
 use kairn_platform::{Environment, Threading};
-use kairn_protocol::{IndexChecksum, PERMANENT_DATE, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{
+    IndexChecksum, PERMANENT_DATE, TradeDate, TradeKey, TradeNumber, TradeRecord,
+};
 use parking_lot::{Mutex, RwLock};
 use spare::SpareBuffers;
 
@@ -324,6 +328,34 @@ impl TradeIndexReader {
     /// Fails if a write has failed, also in the background. It does not block.
     pub fn check_writes(&self) -> Result<()> {
         self.0.failure.check()
+    }
+
+    /// Keeps in memory the records of the runs whose trades await a match, and frees the others. Call it a few
+    /// times a second, on a background thread. After an open, each call loads one run, newest first.
+    ///
+    /// `list_expected` returns the ascending numbers of those trades within a range, which may be empty.
+    /// It may wait for the inserting thread.
+    pub fn update_retained_records(
+        &self,
+        list_expected: impl Fn(RangeInclusive<TradeNumber>) -> Vec<TradeNumber>,
+    ) -> Result<()> {
+        let dates =
+            Vec::from_iter(self.0.dates.read().range(..PERMANENT_DATE).map(|it| it.1.clone()));
+        let mut may_load = true;
+        for index in dates.iter().rev() {
+            may_load &= !index.update_retained_entries(&list_expected, &self.0.spare, may_load)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of records that are both in a run and in memory.
+    pub fn count_retained_records(&self) -> usize {
+        self.0.dates.read().values().map(|index| index.count_retained_entries()).sum()
+    }
+
+    /// Returns the number of blocks that lookups have read from the files of the current dates.
+    pub fn count_block_reads(&self) -> u64 {
+        self.0.dates.read().values().map(|index| index.count_block_reads()).sum()
     }
 
     pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {

@@ -3,11 +3,14 @@
 //! Random insertions into a fresh table fault in all its pages at once. On a virtual machine that
 //! stalled the inserting thread for tens of milliseconds; see `journal/deduplication.md`.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
-use super::entry::Entry;
+use super::{entry::Entry, memtable::SharedMemtable};
 
 #[derive(Default)]
 pub(super) struct SpareBuffers {
@@ -48,8 +51,12 @@ impl SpareBuffers {
         entries
     }
 
-    pub(super) fn recycle_entries(&self, entries: Vec<Entry>) {
-        let previous = std::mem::replace(&mut *self.entries.lock(), entries);
-        drop(previous);
+    /// Keeps the buffer of a full memtable, unless it is still in use.
+    pub(super) fn recycle_memtable(&self, memtable: SharedMemtable) {
+        let memtable = Arc::into_inner(memtable).map(RwLock::into_inner);
+        if let Some(memtable) = memtable.filter(|it| it.count_free_entries() == 0) {
+            let previous = std::mem::replace(&mut *self.entries.lock(), memtable.entries);
+            drop(previous);
+        }
     }
 }

@@ -1,4 +1,8 @@
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    path::Path,
+};
 
 use kairn_platform::Environment;
 use kairn_protocol::{IndexChecksum, MemberId, TradeDate, TradeKey, TradeNumber, TradeRecord};
@@ -224,6 +228,54 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
             },
         );
     }
+}
+
+#[tokio::test]
+async fn expected_match_reads_no_file_also_soon_after_a_restart() {
+    let environment = create_environment(0).1;
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    let update = |index: &TradeIndex, interval: u64| {
+        let list_expected = |range: RangeInclusive<TradeNumber>| {
+            let numbers = (0..2000).step_by(interval as usize).map(TradeNumber);
+            numbers.filter(|number| range.contains(number)).collect()
+        };
+        index.get_reader().update_retained_records(list_expected).unwrap();
+    };
+    let count_reads = |index: &TradeIndex, numbers: &mut dyn Iterator<Item = u64>| {
+        let earlier_count = index.get_reader().count_block_reads();
+        numbers.for_each(|number| check_lookups(index, number..number + 1, 2000).unwrap());
+        index.get_reader().count_block_reads() - earlier_count
+    };
+    for start in (0..2000).step_by(50) {
+        insert_trades(&mut index, start..start + 50).unwrap();
+        publish_checkpoint(&store, index.checkpoint(), start + 50).unwrap();
+        assert_eq!(count_reads(&index, &mut (0..start + 50).step_by(10)), 0);
+        update(&index, 10);
+    }
+    // Each date has 15 runs, which hold 960 of its 1,000 trades.
+    assert_eq!(index.get_reader().count_retained_records(), 192);
+    assert_eq!(count_reads(&index, &mut (1..1800).step_by(10)), 180);
+    (0..64).for_each(|_| update(&index, 20));
+    assert_eq!(index.get_reader().count_retained_records(), 96);
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 0);
+
+    let (_store, index, _) = open_latest(&environment).unwrap();
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 96);
+    (0..30).for_each(|_| update(&index, 20));
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 0);
+    check_contents(&index, 2000).unwrap();
+}
+
+#[tokio::test]
+async fn few_memtables_stay_in_memory_if_the_updates_stop() {
+    let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
+    insert_trades(&mut index, 0..200).unwrap();
+    index.get_reader().update_retained_records(|_| Vec::new()).unwrap();
+    insert_trades(&mut index, 200..5000).unwrap();
+    index.checkpoint().persist().unwrap();
+    assert_eq!(index.get_reader().count_retained_records(), 2 * 8 * 64);
+    index.get_reader().update_retained_records(|_| Vec::new()).unwrap();
+    assert_eq!(index.get_reader().count_retained_records(), 0);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use std::{io, sync::Arc};
 
 use kairn_protocol::{BatchId, TradeDate};
 
+pub use self::unmatched::ExpectedMatches;
 use self::unmatched::UnmatchedTrades;
 pub(super) use self::{
     agreements::{Agreements, PairState},

@@ -1,6 +1,6 @@
 //! The recent trades that wait for their second party.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, ops::RangeInclusive};
 
 use kairn_protocol::{AssetId, BatchId, MatchDigest, MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,26 @@ pub(in crate::admission) struct UnmatchedTrades {
     freeze_times: VecDeque<(BatchId, u64)>,
 }
 
+/// The result of [`crate::Admission::copy_expected_matches`]. While it lives, `Admission` copies each of its
+/// pages that it changes.
+pub struct ExpectedMatches {
+    trades: TradeMap<UnmatchedTrade>,
+    numbers: RangeInclusive<TradeNumber>,
+}
+
+impl ExpectedMatches {
+    /// Returns the numbers in ascending order.
+    pub fn list_numbers(self) -> Vec<TradeNumber> {
+        let numbers = self.trades.iter().map(|(number, _)| number);
+        numbers.filter(|number| self.numbers.contains(number)).collect()
+    }
+}
+
 impl UnmatchedTrades {
+    pub fn copy_range(&self, numbers: RangeInclusive<TradeNumber>) -> ExpectedMatches {
+        ExpectedMatches { trades: self.trades.clone_range(&numbers), numbers }
+    }
+
     pub fn contains(&self, number: TradeNumber) -> bool {
         self.trades.get(number).is_some()
     }
