@@ -3,6 +3,7 @@
 
 mod admission;
 mod early_preparation;
+mod expected_matches;
 mod settlement;
 
 use std::sync::Arc;
@@ -71,6 +72,8 @@ pub(crate) fn start_stages(
     node.environment.spawn_worker("preparation", supervisor.supervise(early_preparation));
     node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
     node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+    let retention = supervisor.supervise(expected_matches::retain_expected_records(node.clone()));
+    node.environment.spawn_worker("index-retention", retention);
 }
 
 async fn prepare_output(

@@ -6,12 +6,13 @@
 use std::ops::Range;
 
 use bytes::BufMut;
-use kairn_protocol::{TradeDate, TradeKey, TradeRecord, prefetch_line};
+use kairn_protocol::{TradeDate, TradeKey, TradeNumber, TradeRecord, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     block::RowFormat,
     entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record},
+    retained::RetainedEntries,
 };
 use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
 
@@ -46,9 +47,9 @@ impl Header {
 
     pub(super) fn create_file(&self, store: &SnapshotStore) -> Result<FileWriter> {
         let Self { date, layout: Layout { salt, run_bits, is_packed }, ordinals } = self.clone();
+        assert!(is_packed, "date {date} of format 1 is rewritten before it gets an entry");
         let words = [date.0.into(), salt, run_bits.into(), ordinals.start, ordinals.end];
-        let format = if is_packed { FORMAT } else { Format { version: 1, ..FORMAT } };
-        store.create_file(&format.encode_header(words))
+        store.create_file(&FORMAT.encode_header(words))
     }
 
     pub(super) fn count_entries(&self) -> u64 {
@@ -138,6 +139,7 @@ pub(super) struct Run {
     /// Where each block starts, and the last one ends, after the summary.
     block_offsets: Vec<u32>,
     row_format: RowFormat,
+    pub retained: RetainedEntries,
 }
 
 impl Run {
@@ -200,22 +202,19 @@ impl Run {
             encode_block(&block_entries, &mut block);
             let offset = HEADER_BYTES + header.get_summary_bytes() + blocks.len();
             blocks.extend_from_slice(&block);
-            if layout.is_packed {
-                block.extend_from_slice(fingerprints[range].as_flattened());
-            }
+            block.extend_from_slice(fingerprints[range].as_flattened());
             blocks.extend(header.compute_checksum(&block, offset));
             block_offsets.push(blocks.len() as u32);
         }
-        if layout.is_packed {
-            block_offsets.iter().for_each(|offset| summary.put_u32_le(*offset));
-        }
+        block_offsets.iter().for_each(|offset| summary.put_u32_le(*offset));
         row_format.encode(summary);
         summary.extend(header.compute_checksum(summary, HEADER_BYTES));
         let mut writer = header.create_file(store)?;
         writer.append(summary)?;
         writer.append(&blocks)?;
         block_offsets.shrink_to_fit();
-        Ok(Self { header, stored: writer.finish()?, boundaries, block_offsets, row_format })
+        let (stored, retained) = (writer.finish()?, RetainedEntries::default());
+        Ok(Self { header, stored, boundaries, block_offsets, row_format, retained })
     }
 
     /// Reads only the run's summary, into `summary`.
@@ -242,11 +241,18 @@ impl Run {
                 .is_sorted_by(|start, end| *start as usize + CHECKSUM_BYTES <= *end as usize);
         let row_format = &summary[length - RowFormat::get_encoded_length(header.layout)..];
         match RowFormat::decode(header.layout, row_format).filter(|_| is_valid) {
-            Some(row_format) => Ok(Self { header, stored, boundaries, block_offsets, row_format }),
+            Some(row_format) => {
+                let retained = RetainedEntries::default();
+                Ok(Self { header, stored, boundaries, block_offsets, row_format, retained })
+            }
             None => {
                 Err(stored.file.build_corruption_error("invalid block boundaries or row format"))
             }
         }
+    }
+
+    pub(super) fn get_first_number(&self) -> TradeNumber {
+        self.row_format.get_base_number()
     }
 
     fn get_block_range(&self, shard: usize) -> Range<usize> {
