@@ -144,6 +144,7 @@ impl TradeMapper {
                 isin: fields.isin.to_owned(),
                 quantity: U64(self.parse_quantity(fields.quantity)?),
                 amount: U64(self.parse_amount(fields.amount, fields.currency)?),
+                hold: false,
             },
             side: fields.side,
             has_common_reference: fields.is_common_reference,

@@ -10,7 +10,7 @@ use super::{
     cursor::Cursor,
     error::ApiResult,
     freshness::is_node_ready,
-    names::Names,
+    names::{Names, resolve_names},
     problems::list_problems,
     state::ApiState,
     types::{Balances, FundingCallView, HoldingView, NodeRoleView, NodeStatus, U64, U128},
@@ -21,7 +21,7 @@ use super::{
     responses((status = OK, description = "The node's status", body = NodeStatus)))]
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<NodeStatus> {
     let node = state.get_node()?;
-    let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
+    let bic = resolve_names(&node, |names| names.get_bic(names.member)).await?;
     let network = state.probe_network(&node).await;
     let is_ready = is_node_ready(&node, network.identity).await;
     let problems = list_problems(&state, &node, &network).await;

@@ -8,9 +8,9 @@ use kairn_protocol::{Agreement, AgreementLimit, AgreementMode, MemberId};
 
 use super::{
     error::{ApiError, ApiResult},
-    names::Names,
+    names::{Names, resolve_names},
     state::ApiState,
-    types::{AgreementLimitView, AgreementModeView, AgreementView, U64},
+    types::{AgreementLimitView, AgreementModeView, AgreementView, DefaultAgreement, U64},
 };
 
 /// Lists the members that may submit trades with this member.
@@ -27,14 +27,40 @@ pub(super) async fn list_agreements(
     Ok(Json(views.await?))
 }
 
+/// Returns the agreement with each member, present or future, for which this member has set none.
+#[utoipa::path(get, path = "/v1/default-agreement",
+    responses((status = OK, description = "The default agreement", body = DefaultAgreement)))]
+pub(super) async fn get_default_agreement(
+    State(state): State<Arc<ApiState>>,
+) -> ApiResult<DefaultAgreement> {
+    let node = state.get_ready_node()?;
+    let read = |books: &Books| (books.get_default_agreement(), books.list_revoked_submitters());
+    let (limit, revoked) = node.read_books(read).await;
+    let revoked =
+        resolve_names(&node, |names| revoked.iter().map(|it| names.get_bic(*it)).collect());
+    Ok(Json(DefaultAgreement { limit: describe_limit(limit), revoked_submitters: revoked.await? }))
+}
+
+fn describe_limit(limit: AgreementLimit) -> AgreementLimitView {
+    match limit.get_value() {
+        Some(value) => AgreementLimitView::Value(U64(value)),
+        None if limit == AgreementLimit::Revoked => AgreementLimitView::Revoked,
+        None => AgreementLimitView::Unlimited,
+    }
+}
+
+pub(super) fn resolve_limit(view: AgreementLimitView, mode: AgreementMode) -> AgreementLimit {
+    match view {
+        AgreementLimitView::Revoked => AgreementLimit::Revoked,
+        AgreementLimitView::Unlimited => AgreementLimit::new(mode, None),
+        AgreementLimitView::Value(value) => AgreementLimit::new(mode, Some(value.0)),
+    }
+}
+
 fn describe_agreement(names: &Names, &Agreement { submitter, limit }: &Agreement) -> AgreementView {
     AgreementView {
         submitter: names.get_bic(submitter),
-        limit: match limit.get_value() {
-            Some(value) => AgreementLimitView::Value(U64(value)),
-            None if limit == AgreementLimit::Revoked => AgreementLimitView::Revoked,
-            None => AgreementLimitView::Unlimited,
-        },
+        limit: describe_limit(limit),
         mode: limit.get_mode().map(|mode| match mode {
             AgreementMode::Matched => AgreementModeView::Matched,
             AgreementMode::Trusted => AgreementModeView::Trusted,
@@ -77,8 +103,7 @@ impl AgreementChange {
             let mode = self.choose_mode(submitter, view.mode).map_err(create_error);
             let limit = match view.limit {
                 AgreementLimitView::Revoked => AgreementLimit::Revoked,
-                AgreementLimitView::Unlimited => AgreementLimit::new(mode?, None),
-                AgreementLimitView::Value(value) => AgreementLimit::new(mode?, Some(value.0)),
+                limit => resolve_limit(limit, mode?),
             };
             if limits.insert(submitter, limit).is_some_and(|earlier| earlier != limit) {
                 return Err(create_error("is listed twice, with different terms"));

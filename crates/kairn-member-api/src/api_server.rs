@@ -9,9 +9,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{server::bind_api, state::ApiState};
-use kairn_member::{
-    ApiConfig, MemberError, MemberNode, NodeConfig, NodeOptions, Observer, funding::EarlyStop,
-};
+use kairn_member::{ApiConfig, MemberError, MemberNode, NodeConfig, NodeOptions, Observer};
 
 /// It keeps its node running. Dropping it closes the listener and every connection.
 pub struct ApiServer {
@@ -42,21 +40,20 @@ impl ApiServer {
         };
         let state = ApiState::new(
             config.network.genesis.clone(),
-            config.funding.clone(),
+            (config.funding.clone(), options.holds_conflicts),
             mpsc::channel(1).0,
-            environment.generate_u64(),
-            EarlyStop::new(environment.clone(), config.data_directory.clone()),
+            environment.clone(),
+            config.data_directory.clone(),
         );
         let server = bind_api(api, state.clone(), &environment).await;
         let server = server.map_err(|error| MemberError::Api(format!("{error:#}")))?;
-        let shared = (state.order.clone(), Some(&*state.early_stop), &state.activation_problem);
         let start = MemberNode::start_in_process(
             (config, options),
             key,
             environment,
             connector,
             observer,
-            shared,
+            Some(&state.host),
         );
         let node = start.await?;
         *state.node.lock() = Some(node.clone());

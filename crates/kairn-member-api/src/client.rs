@@ -17,8 +17,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     commands::IDEMPOTENCY_KEY_HEADER,
+    error::STALE_TOKEN_CODE,
     instructions::MAX_LISTED_TRADES,
-    order_token::{ORDER_TOKEN_HEADER, OrderTokenResponse, STALE_TOKEN_CODE},
+    order_token::{ORDER_TOKEN_HEADER, OrderTokenResponse},
     submission::FIRST_TOKEN_HEADER,
     types::*,
 };
@@ -310,6 +311,10 @@ impl ApiClient {
         self.get(&["agreements"], &()).await
     }
 
+    pub async fn get_default_agreement(&self) -> Result<DefaultAgreement, ApiClientError> {
+        self.get(&["default-agreement"], &()).await
+    }
+
     /// After a `Transport` error or the code `outcome_unknown`, repeat it with the same key.
     pub async fn execute_command(
         &self,
@@ -358,16 +363,7 @@ impl ApiClient {
     }
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
-        self.promote_node_with_flag(false).await
-    }
-
-    /// With `holds_released_trades`, the node's queued rows may hold trades that were released since.
-    pub async fn promote_node_with_flag(
-        &self,
-        holds_released_trades: bool,
-    ) -> Result<Promotion, ApiClientError> {
-        let query = [("holds_released_trades", holds_released_trades)];
-        let request = self.create_request(Method::POST, &["promotion"]).query(&query);
+        let request = self.create_request(Method::POST, &["promotion"]);
         let mut order_token = Some(self.fetch_order_token(true).await?);
         Ok(self.send_ordered_write(&request, &mut order_token).await?.json().await?)
     }

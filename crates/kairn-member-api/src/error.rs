@@ -13,13 +13,12 @@ use axum::{
 };
 use kairn_client::ClientError;
 use kairn_http::is_body_timeout;
-use kairn_member::MemberError;
+use kairn_member::{MemberError, OutboxError};
 
-use super::{
-    order_token::STALE_TOKEN_CODE,
-    types::{ErrorBody, ResumePoint},
-};
+use super::types::{ErrorBody, ResumePoint};
 
+/// The error code of a request whose token the node cannot order.
+pub(super) const STALE_TOKEN_CODE: &str = "stale_order_token";
 /// Messages can quote the request, so they are shortened to this.
 const MAX_MESSAGE_BYTES: usize = 1024;
 
@@ -55,8 +54,8 @@ impl ApiError {
         matches!(self.code, "rejected" | "superseded" | "not_found" | "invalid_request")
     }
 
-    pub fn is_not_found(&self) -> bool {
-        self.status == StatusCode::NOT_FOUND
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.status == StatusCode::GATEWAY_TIMEOUT
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -114,6 +113,10 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
 
+    pub fn books_behind() -> Self {
+        Self::unavailable("the member node is reading its event stream")
+    }
+
     pub fn outcome_unknown(message: impl Display) -> Self {
         Self::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message)
     }
@@ -149,17 +152,20 @@ impl From<MemberError> for ApiError {
             MemberError::StaleOrderToken => {
                 Self::new(StatusCode::CONFLICT, STALE_TOKEN_CODE, error)
             }
-            MemberError::RepeatConflictsWithRelease(_)
-            | MemberError::QueuedRowConflictsWithRelease(_) => {
-                Self::new(StatusCode::CONFLICT, "conflicts_with_release", error)
-            }
-            MemberError::BooksBehind | MemberError::OutboxNotIndexed => Self::unavailable(error),
+            MemberError::Client(ClientError::OutcomeUnknown { .. }) => Self::outcome_unknown(error),
+            MemberError::Restarting => Self::unavailable(error),
             MemberError::KeyFileIsLink(_) => Self::invalid(error),
             MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),
             _ => Self::internal(error),
         }
+    }
+}
+
+impl From<OutboxError> for ApiError {
+    fn from(error: OutboxError) -> Self {
+        MemberError::from(error).into()
     }
 }
 

@@ -2,11 +2,15 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use kairn_protocol::Identity;
+use kairn_protocol::{Identity, LogIndex};
 use tokio::time::timeout;
 
 use kairn_member::MemberNode;
 
+use super::error::ApiError;
+
+/// How long a request waits to learn whether the network answers.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a response waits for the books.
 pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,11 +35,26 @@ pub(super) async fn wait_while_running<T>(
     run_until_stopped(node, timeout(duration, future)).await?.ok()
 }
 
+/// Fails soon if the books are catching up, or if the network does not answer.
+pub(super) async fn fetch_log_end(node: &MemberNode) -> Result<LogIndex, ApiError> {
+    node.is_ready().then_some(()).ok_or_else(ApiError::books_behind)?;
+    Ok(node.client().with_timeout(PROBE_TIMEOUT).get_identity().await?.log_index)
+}
+
+/// Waits until the books have each trade that is accepted now.
+pub(super) async fn wait_for_accepted_trades(
+    node: &MemberNode,
+    duration: Duration,
+) -> Result<(), ApiError> {
+    let caught_up = wait_while_running(node, duration, node.context().wait_for_log_end()).await;
+    Ok(caught_up.ok_or_else(ApiError::books_behind)?.map(drop)?)
+}
+
 /// Lets the books catch up, so that the caller's next read shows the effect of its commands. If they
-/// do not in time, reads fail until they have.
-pub(super) async fn wait_for_own_commands(node: &MemberNode) {
+/// do not in time, it returns false, and reads fail until they have.
+pub(super) async fn wait_for_own_commands(node: &MemberNode) -> bool {
     if let Ok(Ok(())) = timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await {
-        return;
+        return true;
     }
     let node = node.clone();
     node.context().late_command_count.fetch_add(1, Ordering::SeqCst);
@@ -47,6 +66,7 @@ pub(super) async fn wait_for_own_commands(node: &MemberNode) {
             _ = node.wait_for_failure() => {}
         }
     });
+    false
 }
 
 /// Returns whether the books have caught up since the start, and show every confirmed command, including

@@ -7,28 +7,26 @@ use axum::{
     body::{Body, to_bytes},
     extract::State,
     http::HeaderMap,
-    response::{IntoResponse, Response},
+    response::IntoResponse,
 };
 use futures::future::join3;
 use kairn_member::MemberNode;
-use kairn_protocol::{BatchId, Command, LogIndex, TradeAck, TradeRejection};
+use kairn_protocol::{BatchId, Command, LogIndex};
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{
     commands::{IDEMPOTENCY_KEY_HEADER, execute_command},
     cursor::Cursor,
     error::{ApiError, JsonBody, Query},
     events::list_events,
-    expired_trades::ExpiredRows,
-    failback_tests::{assert_status, create_row},
-    freshness::CATCH_UP_TIMEOUT,
-    queued_trades::{QueuedTrades, SelectedTrade, wait_for_accepted_trades},
+    freshness::{CATCH_UP_TIMEOUT, wait_for_accepted_trades},
+    instructions::instruct_trades,
     scan_tests::start_buyer,
     state::{ApiState, NETWORK_TIMEOUT},
     statements::wait_for_archive,
-    submission::{FIRST_TOKEN_HEADER, submit_trades},
-    types::{CommandRequest, EventPage, U64, U128},
+    submission::submit_trades,
+    types::{CommandRequest, EventPage, SubmissionStatus, SubmitResponse, U64, U128},
 };
 use crate::node_fixture::*;
 
@@ -53,7 +51,7 @@ async fn withdraw_cash(state: &Arc<ApiState>) -> Result<Option<U128>, ApiError> 
     headers.insert(IDEMPOTENCY_KEY_HEADER, "withdrawal".parse().unwrap());
     let asset = state.genesis.currency.to_string();
     let request = JsonBody(CommandRequest::Withdraw { asset, amount: U64(WITHDRAWAL_AMOUNT) });
-    let start = Extension(state.order.start_request(None));
+    let start = Extension(state.host.order.start_request(None));
     Ok(execute_command(State(state.clone()), start, headers, request).await?.projected_shortfall)
 }
 
@@ -101,7 +99,11 @@ async fn waits_for_the_books_and_the_archive_end_when_the_node_stops() {
     assert!(timeout(LAG_DURATION, &mut archive_wait).await.is_err());
     let books_guard = node.context().books.read().await;
     node.execute_command(create_withdrawal(1), None).await.unwrap();
-    let waits = join3(state.get_current_node(), wait_for_accepted_trades(&node), archive_wait);
+    let waits = join3(
+        state.get_current_node(),
+        wait_for_accepted_trades(&node, NETWORK_TIMEOUT),
+        archive_wait,
+    );
     let (current_node, accepted_trades, is_archived) =
         stop_node_during(&node, books_guard, waits).await;
     for error in [current_node.err().unwrap(), accepted_trades.unwrap_err()] {
@@ -130,69 +132,61 @@ async fn stop_node_during<T>(
 }
 
 #[tokio::test(start_paused = true)]
-async fn withdrawal_of_a_queued_trade_ends_when_the_node_stops() {
+async fn cancellation_for_a_counterparty_ends_when_the_node_stops() {
     let (_fixture, node, state) = start_idle_buyer().await;
     let books_guard = node.context().books.read().await;
     node.execute_command(create_withdrawal(1), None).await.unwrap();
-    // The selected trade's row has its answer already.
-    let (rows, start) = (QueuedTrades::default(), state.order.start_request(None));
-    let mut selection = vec![Ok(SelectedTrade::Queued(create_row(false).to_subject()))];
-    let withdrawal = rows.withdraw_selected(&node, start, None, &mut selection);
-    assert_status(stop_node_during(&node, books_guard, withdrawal).await, 504);
+    let request = json!({ "instruction": "cancel", "counterparty": get_bic(SELLER) });
+    let request = JsonBody(serde_json::from_value(request).unwrap());
+    let cancellation = instruct_trades(
+        State(state.clone()),
+        Extension(state.host.order.start_request(None)),
+        request,
+    );
+    assert_status(stop_node_during(&node, books_guard, cancellation).await, 503);
 }
 
 #[tokio::test(start_paused = true)]
-async fn search_for_an_expired_row_ends_when_the_node_stops() {
+async fn conflicting_row_is_unknown_if_the_node_stops_before_its_books_show_the_conflict() {
     let (_fixture, node, state) = start_idle_buyer().await;
     let books_guard = node.context().books.read().await;
-    node.execute_command(create_withdrawal(1), None).await.unwrap();
-    let request = (&[create_row(false)][..], true, state.order.start_request(None));
-    let deadline = Instant::now() + NETWORK_TIMEOUT;
-    let answers = ExpiredRows::default().answer_rows(&node, request, deadline).await;
-    let mut acks = vec![Some(TradeAck::Rejected(TradeRejection::DateOutsideWindow))];
-    let merge = answers.merge_acks(&node, request, &mut acks, deadline);
-    assert!(stop_node_during(&node, books_guard, merge).await.contains(&0));
-    assert_eq!(acks, [None]);
+    let submission = submit_row(&state, "TRADE-0", None);
+    assert_eq!(stop_node_during(&node, books_guard, submission).await, SubmissionStatus::Unknown);
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeated_submission_ends_when_the_node_stops() {
-    let (_fixture, node, state) = start_idle_buyer().await;
-    let books_guard = node.context().books.read().await;
-    node.execute_command(create_withdrawal(1), None).await.unwrap();
-    let mut headers = HeaderMap::new();
-    headers.insert(FIRST_TOKEN_HEADER, "token-of-another-process".parse().unwrap());
-    let submission = submit_row(&state, headers, None);
-    assert_status(stop_node_during(&node, books_guard, submission).await, 503);
-    assert_eq!(node.get_outbox_status().trade_count, 0);
+async fn submission_with_timeout_0_is_queued() {
+    let (fixture, node, state) = start_idle_buyer().await;
+    fixture.set_isolated(BUYER, true);
+    assert_eq!(submit_row(&state, "T", Some(0)).await, SubmissionStatus::Queued);
+    assert_eq!(node.get_outbox_status().trade_count, 1);
 }
 
+/// Its terms differ from those of the pending trade `TRADE-0`.
 async fn submit_row(
     state: &Arc<ApiState>,
-    headers: HeaderMap,
+    trade_id: &str,
     timeout_ms: Option<u32>,
-) -> Result<Response, ApiError> {
+) -> SubmissionStatus {
     let trade = json!({
-        "trade_id": "T", "trade_date": create_row(false).trade_date.to_string(),
+        "trade_id": trade_id, "trade_date": create_trades(BUYER, 0..1)[0].trade_date.to_string(),
         "buyer": get_bic(BUYER), "seller": get_bic(SELLER),
-        "isin": ISIN, "quantity": "1", "amount": "10",
+        "isin": ISIN, "quantity": "1", "amount": "11",
     });
     let body = Body::from(json!({ "trades": [trade] }).to_string());
     let parameters = Query(serde_json::from_value(json!({ "timeout_ms": timeout_ms })).unwrap());
-    let start = Extension(state.order.start_request(None));
-    submit_trades(State(state.clone()), parameters, start, headers, body).await
+    let start = Extension(state.host.order.start_request(None));
+    let response =
+        submit_trades(State(state.clone()), parameters, start, HeaderMap::new(), body).await;
+    let body = to_bytes(response.unwrap().into_body(), usize::MAX).await.unwrap();
+    serde_json::from_slice::<SubmitResponse>(&body).unwrap().results[0].status
 }
 
-#[tokio::test(start_paused = true)]
-async fn submission_with_timeout_0_waits_for_an_earlier_submission() {
-    let (_fixture, node, state) = start_idle_buyer().await;
-    let submission_guard = node.context().outbox.lock_submissions().await;
-    let (result, ()) = tokio::join!(submit_row(&state, HeaderMap::new(), Some(0)), async {
-        sleep(Duration::from_millis(100)).await;
-        drop(submission_guard);
-    });
-    result.unwrap();
-    assert_eq!(node.get_outbox_status().trade_count, 1);
+#[track_caller]
+fn assert_status<T: std::fmt::Debug>(result: Result<T, ApiError>, expected_status: u16) {
+    let error = result.unwrap_err();
+    let message = error.to_string();
+    assert_eq!(error.into_response().status(), expected_status, "{message}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,14 +11,9 @@ mod cursor;
 mod error;
 mod event_views;
 mod events;
-mod expired_trades;
-#[cfg(test)]
-mod failback_tests;
 mod freshness;
 #[cfg(test)]
 mod freshness_tests;
-mod id_holds;
-mod instruction_commands;
 mod instructions;
 mod monitoring;
 mod names;
@@ -30,8 +25,6 @@ mod order_token;
 mod problems;
 mod process;
 mod projection;
-mod queued_conflicts;
-mod queued_trades;
 mod recovery;
 mod responses;
 #[cfg(test)]
@@ -43,6 +36,7 @@ mod standby;
 mod state;
 mod statements;
 mod submission;
+mod submitted_rows;
 mod trade_decoder;
 mod trade_file;
 mod trade_references;

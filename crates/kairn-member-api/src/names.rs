@@ -2,19 +2,48 @@
 
 use std::{cell::Cell, sync::Arc};
 
-use kairn_client::Directory;
+use kairn_client::{ClientError, Directory};
 use kairn_member::{
-    BookedTrade, PendingTrade, TradeInstructions,
+    BookedTrade, Books, MemberNode, PendingTrade, TradeInstructions,
     statement::{NameSource, describe_trade, views::describe_roll_reason},
 };
 use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, TradeNumberSet};
 
 use super::types::{AssetTotal, I128, PendingTradeView, PositionView, TradeView, U64, U128};
 
-pub(crate) struct InstructedTrade {
+/// What the books have on a pending trade.
+pub(crate) struct PendingState {
     pub pending: PendingTrade,
-    pub instructions: TradeInstructions,
-    pub is_held_for_conflict: bool,
+    instructions: TradeInstructions,
+    is_held_for_conflict: bool,
+    parking_reason: Option<RollReason>,
+}
+
+impl PendingState {
+    pub fn new(books: &Books, pending: PendingTrade) -> Self {
+        Self {
+            instructions: books.get_instructions(pending.trade.number),
+            is_held_for_conflict: books.is_conflict_held(pending.trade.number),
+            parking_reason: books.find_parking_reason(&pending),
+            pending,
+        }
+    }
+
+    /// Unlike the reason of the last roll, this follows the instructions and suspensions since then.
+    fn find_wait_reason(&self) -> Option<RollReason> {
+        use RollReason::*;
+        self.parking_reason.or(self.pending.roll_reason.filter(|reason| {
+            matches!(
+                reason,
+                OwnCash
+                    | OwnSecurities
+                    | CounterpartyCash
+                    | CounterpartySecurities
+                    | OwnNotAuthorised
+                    | OwnNoAnswer
+            )
+        }))
+    }
 }
 
 pub(crate) struct Names {
@@ -66,13 +95,13 @@ impl Names {
 
     pub fn describe_pending(
         &self,
-        InstructedTrade { pending, instructions, is_held_for_conflict }: &InstructedTrade,
+        state @ PendingState { pending, instructions, is_held_for_conflict, .. }: &PendingState,
     ) -> PendingTradeView {
         PendingTradeView {
             trade: self.describe_trade(&pending.trade),
             roll_reason: pending.roll_reason.map(describe_roll_reason),
-            wait_reason: self
-                .find_wait_reason(pending, instructions)
+            wait_reason: state
+                .find_wait_reason()
                 .map_or_else(|| "next_batch".to_owned(), describe_roll_reason),
             is_held: instructions.own.is_held,
             is_held_by_counterparty: instructions.counterparty.is_held,
@@ -83,28 +112,6 @@ impl Names {
             awaits_own_submission: pending.is_unmatched && !pending.trade.is_own_submission,
             awaits_counterparty_submission: pending.is_unmatched && pending.trade.is_own_submission,
         }
-    }
-
-    /// Unlike the reason of the last roll, this follows the instructions and suspensions since then.
-    fn find_wait_reason(
-        &self,
-        pending: &PendingTrade,
-        instructions: &TradeInstructions,
-    ) -> Option<RollReason> {
-        use RollReason::*;
-        let is_shortage = |reason: &RollReason| {
-            matches!(
-                reason,
-                OwnCash
-                    | OwnSecurities
-                    | CounterpartyCash
-                    | CounterpartySecurities
-                    | OwnNotAuthorised
-                    | OwnNoAnswer
-            )
-        };
-        find_withholding(&self.directory, self.member, pending, instructions)
-            .or(pending.roll_reason.filter(is_shortage))
     }
 
     pub fn describe_positions(&self, positions: &[Position]) -> Vec<PositionView> {
@@ -161,4 +168,20 @@ pub(super) fn find_withholding(
 
 pub(super) fn describe_numbers(numbers: &TradeNumberSet) -> Vec<U64> {
     numbers.iter().map(|TradeNumber(number)| U64(number)).collect()
+}
+
+/// Like [`super::state::ApiState::convert`], for a few names. Two changes of thread would take longer.
+pub(super) async fn resolve_names<T>(
+    node: &MemberNode,
+    resolve: impl Fn(&Names) -> T,
+) -> Result<T, ClientError> {
+    let run = |directory| {
+        let names = Names::new(directory, node.member_id());
+        (resolve(&names), names.has_missed())
+    };
+    let directory = &node.context().directory;
+    if let (output, false) = run(directory.get()) {
+        return Ok(output);
+    }
+    Ok(run(directory.refresh(node.client()).await?).0)
 }

@@ -15,8 +15,6 @@ use utoipa::{IntoParams, ToSchema};
 use super::{error::Query, state::ApiState};
 
 pub(super) const ORDER_TOKEN_HEADER: &str = "Order-Token";
-/// The error code of a request whose token the node cannot order.
-pub(super) const STALE_TOKEN_CODE: &str = "stale_order_token";
 
 /// How long the request for a promotion's token waits for a node that is starting.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,14 +34,14 @@ pub(super) struct OrderTokenResponse {
     pub order_token: String,
 }
 
-/// Gives the handler the request's [`kairn_member::request_order::RequestStart`].
+/// Gives the handler the request's [`kairn_member::RequestStart`].
 pub(super) async fn record_request_start(
     State(state): State<Arc<ApiState>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let token = request.headers().get(ORDER_TOKEN_HEADER).map(|it| it.to_str().unwrap_or_default());
-    let start = state.order.start_request(token);
+    let start = state.host.order.start_request(token);
     request.extensions_mut().insert(start);
     next.run(request).await
 }
@@ -72,5 +70,5 @@ pub(super) async fn get_order_token(
     {
         epoch = view.epoch;
     }
-    Json(OrderTokenResponse { order_token: state.order.issue_token(epoch).to_string() })
+    Json(OrderTokenResponse { order_token: state.host.order.issue_token(epoch).to_string() })
 }

@@ -1,6 +1,6 @@
 //! `kairn member`: one member node with its API, as a process.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use kairn_api::{Connector, NetworkConfig, RotationFiles, TlsConnector, Validate, load_key};
 use kairn_client::{Client, ClientError};
@@ -16,8 +16,9 @@ use crate::{
     state::{ApiState, RotationReply},
 };
 use kairn_member::{
-    MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions, continuity::wait_for_identity,
-    funding::EarlyStop, legacy::find_last_padded_date, request_order::RequestStart,
+    MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions, RequestStart, Topic,
+    continuity::wait_for_identity,
+    legacy::{can_have_padded_ids, find_last_padded_date},
 };
 
 /// Runs the node until SIGTERM or SIGINT, or until it fails.
@@ -46,11 +47,13 @@ pub async fn run_member(
     let (rotation_sender, rotations) = mpsc::channel(1);
     let state = ApiState::new(
         network.genesis.clone(),
-        config.funding.clone(),
+        (config.funding.clone(), config.holds_conflicts),
         rotation_sender,
-        environment.generate_u64(),
-        EarlyStop::new(environment.clone(), config.data_directory.clone()),
+        environment.clone(),
+        config.data_directory.clone(),
     );
+    let needs_padded_date = !config.skips_padded_id_check && can_have_padded_ids(&network.genesis);
+    state.is_padded_date_unknown.store(needs_padded_date, Ordering::Release);
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
         bind_api(api, state.clone(), &environment).await?.await
@@ -144,7 +147,7 @@ impl Process<'_> {
             let new_key = node.context().role.check_active().and_then(|()| {
                 let check = self.key_files.check_key_file();
                 check.map_err(|error| MemberError::KeyFileIsLink(error.to_string()))?;
-                self.state.order.record_key_rotation(&start, node.node_epoch())?;
+                self.state.host.order.record_request(Topic::KeyRotation, &start)?;
                 let key = self.key_files.generate_candidate();
                 Ok(key.map_err(|error| MemberError::KeyFile(error.to_string()))?.public_key())
             });
@@ -204,17 +207,14 @@ impl Process<'_> {
             self.environment.clone(),
             connector,
             None,
-            (
-                self.state.order.clone(),
-                Some(&self.state.early_stop),
-                &self.state.activation_problem,
-            ),
+            Some(&self.state.host),
         )
         .await?;
         tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");
         if self.config.api.is_some() && !self.config.skips_padded_id_check {
             *self.state.last_padded_date.lock() =
                 find_last_padded_date(node.context(), &self.network.genesis).await?;
+            self.state.is_padded_date_unknown.store(false, Ordering::Release);
         }
         *self.state.node.lock() = Some(node.clone());
         Ok(node)
@@ -224,7 +224,7 @@ impl Process<'_> {
         let node = self.state.node.lock().take();
         if let Some(node) = node {
             node.shut_down().await;
-            self.state.early_stop.reopen_requests().await;
+            self.state.host.early_stop.reopen_requests().await;
         }
     }
 }

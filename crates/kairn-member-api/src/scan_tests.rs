@@ -1,21 +1,16 @@
 //! Checks that each handler's scan of the backlog waits for the lock of [`MemberNode::scan_books`].
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{future::join, poll};
-use kairn_member::{MemberNode, NewTrade, funding::EarlyStop};
+use kairn_member::{MemberNode, NewTrade};
 use kairn_protocol::Instruction;
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
-    expired_trades::ExpiredRows,
-    id_holds::instruct_selected_ids,
     projection::find_shortfall,
-    queued_trades::{QueuedTrades, SelectedTrade},
     state::ApiState,
-    trade_references::{select_counterparty_trades, select_listed_trades},
-    trades::find_trade,
-    types::TradeReference,
+    trade_references::{find_trade_date, resolve_references, select_counterparty_trades},
 };
 use crate::node_fixture::*;
 
@@ -46,56 +41,42 @@ async fn count_waits(node: &MemberNode, request: impl Future) -> usize {
 }
 
 /// Returns the buyer with one trade, which stays pending because the seller has no node.
-pub(super) async fn start_buyer() -> (Fixture, MemberNode, std::sync::Arc<ApiState>, NewTrade) {
+pub(super) async fn start_buyer() -> (Fixture, MemberNode, Arc<ApiState>, NewTrade) {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let node = fixture.start_node(BUYER).await;
     submit_trades(&node, 0..1).await;
     wait_for_batches(&node, 1).await;
-    let early_stop = EarlyStop::new(node.context().disk.environment.clone(), "/member".into());
-    let genesis = fixture.cluster.config.genesis.clone();
-    let state = ApiState::new(genesis, UNLIMITED_FUNDING, mpsc::channel(1).0, 1, early_stop);
+    let (genesis, environment) =
+        (fixture.cluster.config.genesis.clone(), node.context().disk.environment.clone());
+    let settings = (UNLIMITED_FUNDING, true);
+    let mut state =
+        ApiState::new(genesis, settings, mpsc::channel(1).0, environment, "/member".into());
+    // The node was started without a host, so it has an order of requests of its own.
+    let host = &mut Arc::get_mut(&mut state).unwrap().host;
+    Arc::get_mut(host).unwrap().order = node.context().order.clone();
     (fixture, node, state, create_trades(BUYER, 0..1)[0])
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_scan_for_an_instruction_or_an_expired_row_waits_for_other_scans() {
-    let (_fixture, node, state, trade) = start_buyer().await;
-    let start = node.context().order.start_request(None);
-    let hold = (Instruction::Hold, start);
-    let trade_date = Some(trade.trade_date.to_string());
-    let references = [TradeReference { trade_id: "TRADE-0".to_owned(), trade_date }];
-    let listed = async { select_listed_trades(&state, &node, hold, &references).await.unwrap() };
-    assert_eq!(count_waits(&node, listed).await, 2, "select_listed_trades");
+async fn only_a_selection_by_counterparty_waits_for_other_scans() {
+    let (_fixture, node, _, trade) = start_buyer().await;
+    let hold = (Instruction::Hold, node.context().order.start_request(None));
+    let references = [(trade.trade_id, Some(trade.trade_date)), (trade.trade_id, None)];
+    let listed = async { resolve_references(&node, hold, &references).await.unwrap() };
+    assert_eq!(count_waits(&node, listed).await, 0, "resolve_references");
 
-    let by_counterparty = async { select_counterparty_trades(&node, hold, SELLER).await.unwrap() };
+    let lookup = async { find_trade_date(&node, trade.trade_id).await.unwrap() };
+    assert_eq!(count_waits(&node, lookup).await, 0, "find_trade_date");
+
+    let by_counterparty =
+        async { select_counterparty_trades(&node, hold.0, SELLER).await.unwrap() };
     assert_eq!(count_waits(&node, by_counterparty).await, 1, "select_counterparty_trades");
-
-    // The trade was accepted after the request had found it queued.
-    let selection = || vec![Ok(SelectedTrade::Queued(trade.to_subject()))];
-    let ids = vec![(trade.trade_date, trade.trade_id)];
-    let id_hold =
-        async { instruct_selected_ids(&node, hold, &ids, None, &mut selection()).await.unwrap() };
-    assert_eq!(count_waits(&node, id_hold).await, 1, "instruct_selected_ids");
-
-    let withdrawal = async {
-        QueuedTrades::default()
-            .withdraw_selected(&node, start, None, &mut selection())
-            .await
-            .unwrap()
-    };
-    assert_eq!(count_waits(&node, withdrawal).await, 1, "withdraw_selected");
-
-    let expired = [NewTrade { trade_date: kairn_protocol::TradeDate(1), ..trade }];
-    assert_eq!(count_waits(&node, ExpiredRows::find_rows(&node, &expired)).await, 1, "find_rows");
 }
 
 /// Two reads that joined the lock's queue together would both precede the next scan, and wait once.
 #[tokio::test(start_paused = true)]
 async fn concurrent_reads_join_the_queue_of_scans_one_at_a_time() {
     let (fixture, node, state, _) = start_buyer().await;
-    let read_trade = async || assert!(find_trade(&state, &node, "TRADE-0", None).await.is_ok());
-    assert_eq!(count_waits(&node, join(read_trade(), read_trade())).await, 2, "find_trade");
-
     let currency = &fixture.cluster.config.genesis.currency;
     let read_projection = || find_shortfall(&state, &node, currency.to_string());
     let reads = join(read_projection(), read_projection());

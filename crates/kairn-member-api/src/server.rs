@@ -59,6 +59,7 @@ fn create_protected_routes(
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
         .routes(routes!(agreements::list_agreements))
+        .routes(routes!(agreements::get_default_agreement))
         .routes(routes!(batches::list_batches))
         .routes(routes!(batches::list_final_trades))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, response::Response};
-use kairn_member::{NewTrade, NodeRole, outbox::RowId, request_order::RequestStart};
+use futures::{StreamExt, stream};
+use kairn_member::{NewRow, NodeRole, RequestStart, TradeIntake};
 use kairn_protocol::TradeNumber;
-use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -14,7 +14,7 @@ use super::{
     error::{ApiError, ApiResult, Query},
     freshness::{CATCH_UP_TIMEOUT, wait_while_running},
     names::Names,
-    responses::stream_named_items,
+    responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     state::{ApiState, NETWORK_TIMEOUT},
     types::{Promotion, QueuedPage, TradeRequest, U64},
 };
@@ -23,9 +23,9 @@ use super::{
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct PromotionParameters {
-    /// Whether this node's queued conflicting trades may hold trades that were released since. Without
-    /// it, such a promotion gets 409 `conflicts_with_release`.
-    holds_released_trades: Option<bool>,
+    /// It has no effect: a queued row never holds a trade that was released after it.
+    #[serde(rename = "holds_released_trades")]
+    _holds_released_trades: Option<bool>,
 }
 
 /// Makes this node the member's active one. No other node can act afterwards.
@@ -36,12 +36,11 @@ pub(super) struct PromotionParameters {
     responses((status = OK, description = "This node is active", body = Promotion)))]
 pub(super) async fn promote_node(
     State(state): State<Arc<ApiState>>,
-    Query(parameters): Query<PromotionParameters>,
+    Query(_): Query<PromotionParameters>,
     Extension(start): Extension<RequestStart>,
 ) -> ApiResult<Promotion> {
     let node = state.get_node()?;
-    let promotion = node.request_promotion(start, parameters.holds_released_trades == Some(true));
-    let epoch = timeout(NETWORK_TIMEOUT, promotion).await;
+    let epoch = timeout(NETWORK_TIMEOUT, node.request_promotion(start)).await;
     let epoch =
         epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))??;
     // Reads get 503 until the books reach the claim.
@@ -71,34 +70,50 @@ pub(super) async fn list_queued(
 }
 
 async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, ApiError> {
-    let node = state.get_node()?;
-    if node.role() != NodeRole::Active {
+    let node = state.get_node().ok();
+    if node.as_ref().is_some_and(|node| node.role() != NodeRole::Active) {
         // The stream may show that the active node has had answers for some of the trades. A node that
         // has caught up once lists the others also while it is cut off.
         state.get_ready_node()?;
         drop(state.get_current_node().await);
     }
-    let outbox = node.context().outbox.clone();
-    let list_trades = move || {
-        // A back office that repeats an unanswered request queues its trades again.
-        let mut seen = FxHashSet::default();
-        let mut distinct =
-            outbox.iter_trades().filter(|(trade, flag)| seen.insert(RowId::new(trade, *flag)));
-        let trades: Vec<_> = distinct.by_ref().take(limit).collect();
-        (trades.len() + distinct.count(), trades)
+    let outbox = state.get_intake()?.outbox;
+    let rows = outbox.list_rows(limit, |_| true).await;
+    let total_count = match rows.len() < limit {
+        true => rows.len(),
+        false => outbox.get_status().trade_count.max(limit),
     };
-    let (total_count, trades) = node.context().disk.environment.run_blocking(list_trades).await;
-    let no_conflict_hold_indexes =
-        (0..).zip(&trades).filter(|(_, (_, flag))| !flag).map(|(index, _)| index).collect();
+    let ignoring = (0..).zip(&rows).filter(|(_, row)| row.ignores_conflict);
     let page = QueuedPage {
         trades: Vec::new(),
         total_count: total_count as u64,
-        no_conflict_hold_indexes,
+        no_conflict_hold_indexes: ignoring.map(|(index, _)| index).collect(),
     };
-    stream_named_items(state, node, page, trades, describe_queued).await
+    // The node had these names when it took the rows, but a crash can lose the newest ones.
+    let TradeIntake { member, directory, .. } = state.get_intake()?;
+    let is_named = |NewRow { trade, .. }: &NewRow| {
+        directory.get_bic(trade.terms.counterparty).is_some()
+            && directory.get_asset_name(trade.terms.instrument).is_some()
+    };
+    let directory = match rows.iter().all(is_named) {
+        true => directory,
+        false => {
+            let node = state.get_node()?;
+            node.context().directory.refresh(node.client()).await?
+        }
+    };
+    let jobs = stream::iter(rows).chunks(CHUNK_ITEMS).map(move |rows| {
+        let (names, environment) =
+            (Names::new(directory.clone(), member), state.environment.clone());
+        let encode = move || {
+            Ok(encode_json(&Vec::from_iter(rows.iter().map(|it| describe_queued(&names, it)))))
+        };
+        async move { environment.run_blocking(encode).await }
+    });
+    Ok(stream_json(&page, jobs.buffered(MAX_CONCURRENT_JOBS)))
 }
 
-fn describe_queued(names: &Names, (queued, _): &(NewTrade, bool)) -> TradeRequest {
+fn describe_queued(names: &Names, NewRow { trade: queued, is_held, .. }: &NewRow) -> TradeRequest {
     let trade = queued.terms.to_trade(names.member, TradeNumber(0));
     TradeRequest {
         trade_id: queued.trade_id.to_string(),
@@ -108,5 +123,6 @@ fn describe_queued(names: &Names, (queued, _): &(NewTrade, bool)) -> TradeReques
         isin: names.get_asset_name(trade.instrument),
         quantity: U64(trade.quantity),
         amount: U64(trade.amount),
+        hold: *is_held,
     }
 }

@@ -1,24 +1,24 @@
 //! What the handlers share.
 
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::{Duration, Instant},
 };
 
 use kairn_client::Directory;
-use kairn_member::{
-    FundingPolicy, MemberError, MemberNode,
-    activation::ActivationProblem,
-    funding::EarlyStop,
-    request_order::{RequestOrder, RequestStart},
-};
+use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeHost, RequestStart, TradeIntake};
+use kairn_platform::Environment;
 use kairn_protocol::{Answer, Genesis, Identity, Problem, PublicKey, Query, TradeDate};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
     error::ApiError,
-    freshness::{are_books_readable, wait_while_running},
+    freshness::{PROBE_TIMEOUT, are_books_readable, fetch_log_end, wait_while_running},
     names::Names,
     projection::Exposures,
     responses::ResponseLimit,
@@ -29,7 +29,6 @@ use super::{
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The most memory that the submissions in progress use together.
 const SUBMISSION_BUDGET_BYTES: usize = 640 << 20;
@@ -60,11 +59,14 @@ pub(crate) struct ApiState {
     pub(super) recovered_epoch: AtomicU64,
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
-    pub early_stop: Arc<EarlyStop>,
-    pub order: Arc<RequestOrder>,
-    pub activation_problem: ActivationProblem,
+    pub host: Arc<NodeHost>,
+    pub environment: Environment,
+    /// The default for a submission.
+    pub holds_conflicts: bool,
     /// See [`kairn_member::legacy::find_last_padded_date`].
     pub last_padded_date: Mutex<Option<TradeDate>>,
+    /// Set until `last_padded_date` is known, on a network that can have one.
+    pub is_padded_date_unknown: AtomicBool,
     pub rotations: mpsc::Sender<(RequestStart, RotationReply)>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
@@ -89,10 +91,10 @@ pub(crate) struct ApiState {
 impl ApiState {
     pub fn new(
         genesis: Genesis,
-        funding: FundingPolicy,
+        (funding, holds_conflicts): (FundingPolicy, bool),
         rotations: mpsc::Sender<(RequestStart, RotationReply)>,
-        process_id: u64,
-        early_stop: Arc<EarlyStop>,
+        environment: Environment,
+        data_directory: PathBuf,
     ) -> Arc<Self> {
         Arc::new(Self {
             genesis,
@@ -101,10 +103,11 @@ impl ApiState {
             last_event_ms: AtomicU64::new(0),
             recovered_epoch: AtomicU64::new(0),
             node: Mutex::new(None),
-            early_stop,
-            order: RequestOrder::new(process_id),
-            activation_problem: Default::default(),
+            host: NodeHost::new(environment.clone(), data_directory),
+            environment,
+            holds_conflicts,
             last_padded_date: Default::default(),
+            is_padded_date_unknown: AtomicBool::new(false),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
@@ -120,11 +123,20 @@ impl ApiState {
     }
 
     pub(super) fn get_node(&self) -> Result<MemberNode, ApiError> {
-        let node = self.node.lock().clone();
-        node.ok_or_else(|| match &*self.activation_problem.lock() {
+        self.node.lock().clone().ok_or_else(|| self.create_starting_error())
+    }
+
+    /// Unlike [`Self::get_node`], it can succeed before the node has reached the network.
+    pub(super) fn get_intake(&self) -> Result<TradeIntake, ApiError> {
+        let intake = self.get_node().ok().map(|node| node.get_intake());
+        intake.or_else(|| self.host.get_intake()).ok_or_else(|| self.create_starting_error())
+    }
+
+    pub(super) fn create_starting_error(&self) -> ApiError {
+        match &*self.host.activation_problem.lock() {
             Some(problem) => ApiError::unavailable(problem),
             None => ApiError::unavailable("the member node is waiting for the cluster"),
-        })
+        }
     }
 
     /// Returns whether the node's policy answers funding calls.
@@ -135,17 +147,17 @@ impl ApiState {
     /// Books that are still catching up would show old balances as current.
     pub(super) fn get_ready_node(&self) -> Result<MemberNode, ApiError> {
         let node = Some(self.get_node()?).filter(are_books_readable);
-        node.ok_or_else(|| ApiError::unavailable("the member node is reading its event stream"))
+        node.ok_or_else(ApiError::books_behind)
     }
 
     /// Returns the node once its books show all that the network had applied before this call.
     pub(super) async fn get_current_node(&self) -> Result<MemberNode, ApiError> {
         let node = self.get_node()?;
-        let not_current = || ApiError::unavailable("the member node is reading its event stream");
-        node.is_ready().then_some(()).ok_or_else(not_current)?;
-        let log_index = node.client().with_timeout(PROBE_TIMEOUT).get_identity().await?.log_index;
+        let log_index = fetch_log_end(&node).await?;
         let caught_up = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
-        wait_while_running(&node, NETWORK_TIMEOUT, caught_up).await.ok_or_else(not_current)?;
+        wait_while_running(&node, NETWORK_TIMEOUT, caught_up)
+            .await
+            .ok_or_else(ApiError::books_behind)?;
         Ok(node)
     }
 
@@ -167,34 +179,24 @@ impl ApiState {
         input: impl Into<Arc<I>>,
         convert: impl Fn(&Names, &I) -> T + Copy + Send + Sync + 'static,
     ) -> Result<T, ApiError> {
-        self.convert_sized(node, input, false, convert).await
-    }
-
-    /// Like [`Self::convert`]. With `is_small` it runs on this thread, because two changes of thread would
-    /// take longer.
-    pub(super) async fn convert_sized<I: Send + Sync + 'static, T: Send + 'static>(
-        &self,
-        node: &MemberNode,
-        input: impl Into<Arc<I>>,
-        is_small: bool,
-        convert: impl Fn(&Names, &I) -> T + Copy + Send + Sync + 'static,
-    ) -> Result<T, ApiError> {
         let input = input.into();
         let run = |directory| {
             let (input, names) = (input.clone(), Names::new(directory, node.member_id()));
-            let job = move || (convert(&names, &input), names.has_missed());
-            async move {
-                if is_small {
-                    job()
-                } else {
-                    node.context().disk.environment.run_blocking(job).await
-                }
-            }
+            self.environment.run_blocking(move || (convert(&names, &input), names.has_missed()))
         };
         if let (output, false) = run(node.context().directory.get()).await {
             return Ok(output);
         }
         Ok(run(node.context().directory.refresh(node.client()).await?).await.0)
+    }
+
+    /// Runs `job` on another thread, unless it `is_small`: two changes of thread would then take longer.
+    pub(super) async fn run_sized_job<T: Send + 'static>(
+        &self,
+        is_small: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_small { job() } else { self.environment.run_blocking(job).await }
     }
 
     /// Asks a majority of replicas. Concurrent calls share one query, since `/readyz` needs no token.
@@ -231,9 +233,5 @@ impl ApiState {
             directory: node.context().directory.get(),
         };
         last_probe.insert((Instant::now(), probe)).1.clone()
-    }
-
-    pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {
-        Ok(node.context().directory.refresh(node.client()).await?.parameters().retention_days)
     }
 }

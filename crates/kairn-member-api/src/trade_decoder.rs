@@ -35,6 +35,8 @@ pub(super) struct BorrowedTrade<'a> {
     pub isin: Cow<'a, str>,
     pub quantity: U64,
     pub amount: U64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold: bool,
 }
 
 #[derive(Deserialize)]

@@ -172,6 +172,9 @@ pub struct TradeRequest {
     pub quantity: U64,
     /// The total cash that the buyer pays, in minor units.
     pub amount: U64,
+    /// Whether the member holds the trade from this submission on. It is no term of the trade.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -326,6 +329,15 @@ pub struct AgreementView {
     pub mode: Option<AgreementModeView>,
 }
 
+/// It is always matched, and its limit applies to each submitter by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DefaultAgreement {
+    /// `revoked` if the member has no default agreement.
+    pub limit: AgreementLimitView,
+    /// The members that it does not cover, because this member has revoked their agreements.
+    pub revoked_submitters: Vec<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum CommandRequest {
@@ -364,6 +376,10 @@ pub enum CommandRequest {
     },
     SetAgreements {
         agreements: Vec<AgreementView>,
+    },
+    /// Sets the matched agreement with each member, present or future, for which this member has set none.
+    SetDefaultAgreement {
+        limit: AgreementLimitView,
     },
     /// Ends the member's recovery from a loss of data without resuming funding.
     FinishRecovery {},
@@ -419,7 +435,7 @@ pub struct InstructionReport {
     /// The applied cancellations that withdrew a queued trade. Such a cancellation is complete.
     #[serde(default)]
     pub withdrawn_count: u64,
-    /// With `counterparty`, these trades are settling, have just settled, or are still queued.
+    /// With `counterparty`, these trades are settling, have just settled, or have a later instruction.
     pub failed_count: u64,
     /// The failed items of `trades`, in their order.
     pub failures: Vec<InstructionFailure>,

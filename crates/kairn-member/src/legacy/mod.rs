@@ -11,6 +11,6 @@ mod requests;
 
 pub use directory::check_directory_age;
 pub(crate) use outbox::LegacyOutbox;
-pub use padded_ids::{check_trade_date, find_last_padded_date};
+pub use padded_ids::{can_have_padded_ids, check_trade_date, find_last_padded_date};
 pub use policy_holds::release_matched_holds;
 pub use requests::find_result;

@@ -13,12 +13,16 @@ use crate::{
 /// Release 0.4.0 cannot run under rules that have it.
 const STRICT_IDS_CAPABILITY: Capability = Capability::Matching;
 
+pub fn can_have_padded_ids(genesis: &Genesis) -> bool {
+    !Rules::new(genesis.rules_version).has(STRICT_IDS_CAPABILITY)
+}
+
 /// Returns the last trade date that can have such an id, unless the retention window has passed it.
 pub async fn find_last_padded_date(
     context: &Context,
     genesis: &Genesis,
 ) -> Result<Option<TradeDate>, MemberError> {
-    if Rules::new(genesis.rules_version).has(STRICT_IDS_CAPABILITY) {
+    if !can_have_padded_ids(genesis) {
         return Ok(None);
     }
     let (client, now_ms) = (&context.client, context.disk.environment.get_time_ms());

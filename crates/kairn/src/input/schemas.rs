@@ -18,6 +18,7 @@ pub const SUBMIT: Schema = Schema {
         Column::required("amount", Amount),
         Column::optional("trade_date", SelfChecking),
         Column::optional("holds_conflicts", Text),
+        Column::optional("hold", Text),
     ],
     ..Schema::DEFAULT
 };
@@ -35,6 +36,7 @@ pub const HOLD: Schema = Schema {
         Column::informative("quantity", Quantity),
         Column::informative("amount", Amount),
         Column::informative("holds_conflicts", Text),
+        Column::informative("hold", Text),
     ],
     // Any title is a valid id. This finds the usual ids, and the command looks up the others.
     is_data_row: |texts| {

@@ -4,7 +4,9 @@ use std::{hash::Hash, path::PathBuf};
 
 use kairn_member_api::{
     ApiClient,
-    types::{AgreementLimitView, AgreementModeView, AgreementView, CommandRequest, U64},
+    types::{
+        AgreementLimitView, AgreementModeView, AgreementView, CommandRequest, DefaultAgreement, U64,
+    },
 };
 use kairn_protocol::{ParseError, normalize_bic, parse_bic};
 use kairn_table::{InputError, Row};
@@ -33,6 +35,10 @@ pub struct AgreementsArgs {
     /// member by themselves [default: the current mode, or `matched` for a new agreement]
     #[arg(long, value_parser = parse_mode, requires = "changes")]
     mode: Option<AgreementModeView>,
+    /// Set the matched agreement with every other member, also one that is admitted later, for which this
+    /// member has set none: a limit for each, `unlimited`, or `revoked` for no such agreement
+    #[arg(long, value_name = "LIMIT", value_parser = parse_limit, conflicts_with = "changes")]
+    default: Option<AgreementLimitView>,
     /// A CSV file with the columns submitter, limit and optionally mode. Agreements that it omits stay
     /// as they are
     #[arg(long)]
@@ -113,20 +119,44 @@ pub async fn update_agreements(
     if !agreements.is_empty() {
         let request = CommandRequest::SetAgreements { agreements };
         args.idempotency.execute_command(client, &request, output).await?;
+    } else if let Some(limit) = args.default {
+        let request = CommandRequest::SetDefaultAgreement { limit };
+        args.idempotency.execute_command(client, &request, output).await?;
+        let default = client.get_default_agreement().await?;
+        return output.print(&default, || describe_default(&default));
     }
 
-    let current = client.list_agreements().await?;
+    let (current, default) =
+        tokio::try_join!(client.list_agreements(), client.get_default_agreement())?;
     let rows = current.iter().map(|agreement| {
-        let limit = match &agreement.limit {
-            AgreementLimitView::Revoked => "revoked".to_owned(),
-            AgreementLimitView::Unlimited => "unlimited".to_owned(),
-            AgreementLimitView::Value(value) => value.to_string(),
-        };
-        [
-            agreement.submitter.clone(),
-            limit,
-            agreement.mode.unwrap_or(AgreementModeView::Trusted).to_string(),
-        ]
+        let mode = agreement.mode.unwrap_or(AgreementModeView::Trusted);
+        [agreement.submitter.clone(), format_limit(agreement.limit), mode.to_string()]
     });
-    output.print(&current, || format_table(["submitter", ">limit", "mode"], rows))
+    output.print(&current, || {
+        let table = format_table(["submitter", ">limit", "mode"], rows);
+        match default.limit {
+            AgreementLimitView::Revoked => table,
+            _ => format!("{table}\n{}", describe_default(&default)),
+        }
+    })
+}
+
+fn format_limit(limit: AgreementLimitView) -> String {
+    match limit {
+        AgreementLimitView::Revoked => "revoked".to_owned(),
+        AgreementLimitView::Unlimited => "unlimited".to_owned(),
+        AgreementLimitView::Value(value) => value.to_string(),
+    }
+}
+
+fn describe_default(DefaultAgreement { limit, revoked_submitters }: &DefaultAgreement) -> String {
+    match (limit, revoked_submitters.join(", ")) {
+        (AgreementLimitView::Revoked, _) => "default agreement: none".to_owned(),
+        (_, revoked) if revoked.is_empty() => {
+            format!("default agreement: {}, matched", format_limit(*limit))
+        }
+        (_, revoked) => {
+            format!("default agreement: {}, matched; revoked for {revoked}", format_limit(*limit))
+        }
+    }
 }

@@ -238,6 +238,7 @@ async fn fetch_pending_trades(
                 isin,
                 quantity,
                 amount,
+                hold: false,
             });
         }
         match page.next {

@@ -6,17 +6,17 @@ use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct PromoteArgs {
-    /// Let this node's queued conflicting trades hold trades that were released since
-    #[arg(long)]
-    hold_released: bool,
+    /// It has no effect: a queued trade never holds one that was released after it
+    #[arg(long = "hold-released", hide = true)]
+    _hold_released: bool,
 }
 
 pub async fn promote_node(
     client: &ApiClient,
-    args: PromoteArgs,
+    _: PromoteArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let promotion = client.promote_node_with_flag(args.hold_released).await?;
+    let promotion = client.promote_node().await?;
     output.print(&promotion, || {
         format!(
             "this node is active, in node epoch {}\n\

@@ -31,12 +31,13 @@ const ISIN: usize = SUBMIT.get_index("isin");
 const QUANTITY: usize = SUBMIT.get_index("quantity");
 const AMOUNT: usize = SUBMIT.get_index("amount");
 const TRADE_DATE: usize = SUBMIT.get_index("trade_date");
+const HOLD: usize = SUBMIT.get_index("hold");
 const HOLDS_CONFLICTS: usize = SUBMIT.get_index("holds_conflicts");
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
     /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date.
-    /// That of `kairn queued` also has holds_conflicts
+    /// An optional column hold, true or false, holds the trade. That of `kairn queued` also has holds_conflicts
     file: PathBuf,
     /// The date of the rows without a trade_date. There is no default: a trade is identified by
     /// its date and id, so a file that is submitted again on another day must keep its date
@@ -121,6 +122,8 @@ struct TradeRow {
     isin: CompactString,
     quantity: U64,
     amount: U64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    hold: bool,
     #[serde(skip)]
     trade_date: TradeDate,
     #[serde(skip)]
@@ -161,14 +164,16 @@ fn parse_trade(
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     // The BIC is sent as written, because rules 1 to 3 could admit its two forms as two members.
     let read_bic = |column| row.parse_field(column, |text| parse_bic(text).map(|_| text.into()));
-    let holds_conflicts = match row.get_text(HOLDS_CONFLICTS)? {
-        "" => None,
-        text => Some(text.to_ascii_lowercase().parse().map_err(|_| {
-            row.build_error(format!("holds_conflicts {text:?} is not true or false"))
-        })?),
+    let read_flag = |column, name| match row.get_text(column)? {
+        "" => Ok(None),
+        text => match text.to_ascii_lowercase().parse() {
+            Ok(flag) => Ok(Some(flag)),
+            Err(_) => Err(row.build_error(format!("{name} {text:?} is not true or false"))),
+        },
     };
     Ok(TradeRow {
-        holds_conflicts,
+        holds_conflicts: read_flag(HOLDS_CONFLICTS, "holds_conflicts")?,
+        hold: read_flag(HOLD, "hold")? == Some(true),
         trade_id,
         date_text,
         buyer: read_bic(BUYER)?,
