@@ -59,17 +59,20 @@ impl RowFormat {
         Self { layout, base_number: base_number.0, member_bits, widths }
     }
 
+    /// Returns the number of the run's first entry, or 0 in format 1.
+    pub(super) fn get_base_number(&self) -> TradeNumber {
+        TradeNumber(self.base_number)
+    }
+
     /// Returns the number of bytes that [`Self::encode`] appends.
     pub(super) fn get_encoded_length(layout: Layout) -> usize {
         if layout.is_packed { size_of::<u64>() + 1 + size_of::<[Widths; VALUE_COUNT]>() } else { 0 }
     }
 
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
-        if self.layout.is_packed {
-            output.put_u64_le(self.base_number);
-            output.put_u8(self.member_bits as u8);
-            output.put_slice(self.widths.as_flattened());
-        }
+        output.put_u64_le(self.base_number);
+        output.put_u8(self.member_bits as u8);
+        output.put_slice(self.widths.as_flattened());
     }
 
     /// `input` has [`Self::get_encoded_length`] bytes.
@@ -88,9 +91,6 @@ impl RowFormat {
         let (classifier, implied_bits) = (Classifier::new(widths), layout.count_implied_bits());
         move |entries, block| {
             block.clear();
-            if !layout.is_packed {
-                return block.extend_from_slice(entries.as_flattened());
-            }
             // The implied bits leave room for the classes.
             block.resize(size_of_val(entries) + WRITER_SLACK_BYTES, 0);
             let (mut writer, mut number) = (BitWriter::new(block), base_number);

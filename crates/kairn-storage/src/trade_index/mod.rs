@@ -13,14 +13,13 @@ mod entry;
 mod file;
 mod locator;
 mod memtable;
+mod retained;
 mod spare;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering},
-    },
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
     thread,
 };
 
@@ -28,7 +27,9 @@ use date::{DateCheckpoint, DateIndex};
 use entry::Layout;
 use file::Header;
 use kairn_platform::{Environment, Threading};
-use kairn_protocol::{IndexChecksum, PERMANENT_DATE, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{
+    IndexChecksum, PERMANENT_DATE, TradeDate, TradeKey, TradeNumber, TradeRecord,
+};
 use parking_lot::{Mutex, RwLock};
 use spare::SpareBuffers;
 
@@ -69,7 +70,6 @@ struct Shared {
     store: SnapshotStore,
     failure: FailureLatch,
     spare: SpareBuffers,
-    is_format_2_enabled: AtomicBool,
     dates: RwLock<BTreeMap<TradeDate, Arc<DateIndex>>>,
     /// Freeing a date takes milliseconds, so the worker does it.
     dropped_dates: Mutex<Vec<Arc<DateIndex>>>,
@@ -192,7 +192,6 @@ impl TradeIndex {
             store: store.clone(),
             failure: FailureLatch::default(),
             spare: SpareBuffers::default(),
-            is_format_2_enabled: AtomicBool::new(false),
             dates: RwLock::new(dates),
             dropped_dates: Mutex::default(),
         });
@@ -226,7 +225,7 @@ impl TradeIndex {
         for records in records.chunk_by(|left, right| left.0 == right.0) {
             let date = records[0].0;
             let index = self.shared.get_date(date).unwrap_or_else(|| self.create_date(date));
-            let index = self.enlarge_runs(date, index)?;
+            let index = self.update_layout(date, index)?;
             index.insert(records, &self.shared.spare);
             if index.count_full_memtables() > 0 || self.shared.spare.is_refill_due() {
                 self.worker.wake();
@@ -239,14 +238,15 @@ impl TradeIndex {
     }
 
     /// Rewrites a date with small runs if it has too many, or if another setting of `run_bits`, on
-    /// this node or on the source of its snapshot, has chosen them.
-    fn enlarge_runs(&self, date: TradeDate, index: Arc<DateIndex>) -> Result<Arc<DateIndex>> {
-        let (old_bits, shared) = (index.get_run_bits(), &self.shared);
+    /// this node or on the source of its snapshot, has chosen them. Also rewrites a date of format 1,
+    /// which is only read.
+    fn update_layout(&self, date: TradeDate, index: Arc<DateIndex>) -> Result<Arc<DateIndex>> {
+        let (old_bits, shared) = (index.get_layout().run_bits, &self.shared);
         let has_too_many_runs =
             old_bits < MIN_LARGE_RUN_BITS && index.count_runs() >= self.options.max_small_runs;
         let run_bits =
             self.options.run_bits.max(old_bits + u32::from(has_too_many_runs) * RUN_BITS_INCREMENT);
-        if old_bits >= MIN_LARGE_RUN_BITS.min(run_bits) {
+        if old_bits >= MIN_LARGE_RUN_BITS.min(run_bits) && index.get_layout().is_packed {
             return Ok(index);
         }
         let index = Arc::new(
@@ -262,7 +262,7 @@ impl TradeIndex {
         let layout = Layout {
             salt: self.environment.generate_u64(),
             run_bits: self.options.run_bits,
-            is_packed: self.shared.is_format_2_enabled.load(Ordering::Relaxed),
+            is_packed: true,
         };
         let index = Arc::new(DateIndex::new(date, layout));
         self.shared.dates.write().insert(date, Arc::clone(&index));
@@ -330,10 +330,32 @@ impl TradeIndexReader {
         self.0.failure.check()
     }
 
-    /// Gives each date that starts from now on the smaller runs of format 2. The format is part of
-    /// the snapshot's digest, so every replica must call it at the same batch.
-    pub fn enable_format_2(&self) {
-        self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
+    /// Keeps in memory the records of the runs whose trades await a match, and frees the others. Call it a few
+    /// times a second, on a background thread. After an open, each call loads one run, newest first.
+    ///
+    /// `list_expected` returns the ascending numbers of those trades within a range, which may be empty.
+    /// It may wait for the inserting thread.
+    pub fn update_retained_records(
+        &self,
+        list_expected: impl Fn(RangeInclusive<TradeNumber>) -> Vec<TradeNumber>,
+    ) -> Result<()> {
+        let dates =
+            Vec::from_iter(self.0.dates.read().range(..PERMANENT_DATE).map(|it| it.1.clone()));
+        let mut may_load = true;
+        for index in dates.iter().rev() {
+            may_load &= !index.update_retained_entries(&list_expected, &self.0.spare, may_load)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of records that are both in a run and in memory.
+    pub fn count_retained_records(&self) -> usize {
+        self.0.dates.read().values().map(|index| index.count_retained_entries()).sum()
+    }
+
+    /// Returns the number of blocks that lookups have read from the files of the current dates.
+    pub fn count_block_reads(&self) -> u64 {
+        self.0.dates.read().values().map(|index| index.count_block_reads()).sum()
     }
 
     pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {

@@ -1,4 +1,8 @@
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    path::Path,
+};
 
 use kairn_platform::Environment;
 use kairn_protocol::{IndexChecksum, MemberId, TradeDate, TradeKey, TradeNumber, TradeRecord};
@@ -63,7 +67,6 @@ pub fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeInd
     let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
     let (trade_count, files) = latest.unwrap_or_default();
     let index = TradeIndex::open(environment, &store, SMALL_RUNS, &files)?;
-    index.get_reader().enable_format_2();
     Ok((store, index, trade_count))
 }
 
@@ -75,10 +78,7 @@ async fn lookups_are_exact_across_memtables_runs_and_locators() {
         let options = TradeIndexOptions { run_bits, ..SMALL_RUNS };
         let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
         for start in (0..trade_count).step_by(1000) {
-            // The first date has format 1, and the second format 2.
-            insert_trades(&mut index, start..start + 100).unwrap();
-            index.get_reader().enable_format_2();
-            insert_trades(&mut index, start + 100..start + 1000).unwrap();
+            insert_trades(&mut index, start..start + 1000).unwrap();
             check_lookups(&index, start..start + 2000, start + 1000).unwrap();
             tokio::task::yield_now().await;
         }
@@ -156,17 +156,24 @@ async fn crash_keeps_the_published_checkpoint_and_replay_restores_the_rest() {
 }
 
 #[tokio::test]
-async fn date_of_format_1_continues_beside_format_2_after_a_crash_at_any_step() {
+async fn date_of_format_1_is_read_and_then_rewritten_with_a_crash_at_any_step() {
+    // Release 0.6.0's writer of format 1 stored the first 240 trades, in three runs and two deltas.
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/index-format-1");
+    let source = SnapshotStore::open(&Environment::from_system(), &fixture).unwrap();
     crash_at_every_operation(
         2,
         |environment, _, published_count: &mut u64| {
             let store = open_store(environment)?;
-            let mut index = TradeIndex::open(environment, &store, SMALL_RUNS, &[])?;
-            for trade_count in [90, 400] {
+            let mut download = store.begin_download(source.get_latest().unwrap().to_manifest())?;
+            run_download(&source, &mut download)?;
+            store.publish(download.finish()?)?;
+            *published_count = 240;
+            let (store, mut index, _) = open_latest(environment)?;
+            check_contents(&index, 240)?;
+            for trade_count in [290, 400] {
                 insert_trades(&mut index, *published_count..trade_count)?;
                 publish_checkpoint(&store, index.checkpoint(), trade_count)?;
                 *published_count = trade_count;
-                index.get_reader().enable_format_2();
             }
             Ok(())
         },
@@ -190,7 +197,6 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
             let (trade_count, files) = latest.unwrap_or_default();
             let options = TradeIndexOptions { run_bits, max_small_runs };
             let index = TradeIndex::open(environment, &store, options, &files)?;
-            index.get_reader().enable_format_2();
             Result::Ok((store, index, trade_count))
         };
         crash_at_every_operation(
@@ -222,6 +228,54 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
             },
         );
     }
+}
+
+#[tokio::test]
+async fn expected_match_reads_no_file_also_soon_after_a_restart() {
+    let environment = create_environment(0).1;
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    let update = |index: &TradeIndex, interval: u64| {
+        let list_expected = |range: RangeInclusive<TradeNumber>| {
+            let numbers = (0..2000).step_by(interval as usize).map(TradeNumber);
+            numbers.filter(|number| range.contains(number)).collect()
+        };
+        index.get_reader().update_retained_records(list_expected).unwrap();
+    };
+    let count_reads = |index: &TradeIndex, numbers: &mut dyn Iterator<Item = u64>| {
+        let earlier_count = index.get_reader().count_block_reads();
+        numbers.for_each(|number| check_lookups(index, number..number + 1, 2000).unwrap());
+        index.get_reader().count_block_reads() - earlier_count
+    };
+    for start in (0..2000).step_by(50) {
+        insert_trades(&mut index, start..start + 50).unwrap();
+        publish_checkpoint(&store, index.checkpoint(), start + 50).unwrap();
+        assert_eq!(count_reads(&index, &mut (0..start + 50).step_by(10)), 0);
+        update(&index, 10);
+    }
+    // Each date has 15 runs, which hold 960 of its 1,000 trades.
+    assert_eq!(index.get_reader().count_retained_records(), 192);
+    assert_eq!(count_reads(&index, &mut (1..1800).step_by(10)), 180);
+    (0..64).for_each(|_| update(&index, 20));
+    assert_eq!(index.get_reader().count_retained_records(), 96);
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 0);
+
+    let (_store, index, _) = open_latest(&environment).unwrap();
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 96);
+    (0..30).for_each(|_| update(&index, 20));
+    assert_eq!(count_reads(&index, &mut (0..2000).step_by(20)), 0);
+    check_contents(&index, 2000).unwrap();
+}
+
+#[tokio::test]
+async fn few_memtables_stay_in_memory_if_the_updates_stop() {
+    let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
+    insert_trades(&mut index, 0..200).unwrap();
+    index.get_reader().update_retained_records(|_| Vec::new()).unwrap();
+    insert_trades(&mut index, 200..5000).unwrap();
+    index.checkpoint().persist().unwrap();
+    assert_eq!(index.get_reader().count_retained_records(), 2 * 8 * 64);
+    index.get_reader().update_retained_records(|_| Vec::new()).unwrap();
+    assert_eq!(index.get_reader().count_retained_records(), 0);
 }
 
 #[tokio::test]
