@@ -110,6 +110,7 @@ impl LostMembers {
             ack_latencies: Vec::new(),
             ack_timeline: Default::default(),
             latency_timeline: Default::default(),
+            reordered_count: 0,
             timings: Default::default(),
             movements: Default::default(),
             closing_balances: Default::default(),

@@ -157,6 +157,9 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
         let is_once = batch.acknowledged + batch.received == batch.finalised + batch.pending;
         check!(verdict, ExactlyOnce, is_once, "a trade was lost, changed or settled twice");
     }
+    verdict.subject = format!("member {}", summary.member);
+    let count = summary.reordered_count;
+    check!(verdict, TradeDurability, count == 0, "{count} trades were accepted out of their order");
     let is_explained = summary.has_expected_balances();
     check!(verdict, Balances, is_explained, "the balances are not the sum of the movements");
 }

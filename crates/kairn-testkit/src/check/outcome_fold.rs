@@ -12,16 +12,15 @@ pub struct CalledTrades {
     batch_id: BatchId,
     /// The trades of earlier batches that are in the positions.
     joined: TradeNumberSet,
-    /// In ascending order. Those of the batch's own trades are not in the positions.
+    /// In ascending order. The batch's own trades that are not in the positions.
     omitted: Vec<TradeNumber>,
 }
 
 impl CalledTrades {
-    pub fn new(call: &FundingCall, rules: Rules) -> Self {
-        let has_joined = rules.has(Capability::EligibleTrades);
+    pub fn new(call: &FundingCall) -> Self {
         Self {
             batch_id: call.batch_id,
-            joined: if has_joined { call.retried.clone() } else { TradeNumberSet::default() },
+            joined: call.retried.clone(),
             omitted: call.carried.iter().flat_map(|carried| carried.withdrawn.iter()).collect(),
         }
     }

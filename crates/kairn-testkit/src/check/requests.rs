@@ -17,6 +17,8 @@ struct Requests<'a> {
     surpluses: BTreeMap<Vec<u8>, (i64, &'a Command)>,
     /// For the same keys: the answers that a restore may or may not have abandoned.
     uncertain_counts: BTreeMap<Vec<u8>, i64>,
+    /// The ids that the member's instructions named, by the number of their trade.
+    instructed_ids: HashMap<TradeNumber, TradeReference>,
     outcomes_by_key: HashMap<&'a str, &'a Outcome>,
     deposits: Vec<AssetAmount>,
     decisions: HashSet<(BatchId, u128)>,
@@ -73,6 +75,13 @@ impl Checker<'_> {
                 }
                 Exchange::Command { member: Some(member), key, command, outcome } => {
                     let requests = requests.entry(*member).or_default();
+                    if let Command::InstructTrades(items) = command
+                        && let [(id @ TradeReference::Id(date, trade_id), _)] = items[..]
+                    {
+                        let trades = self.trades.find_trades(date, &trade_id);
+                        let own = trades.filter(|trade| trade.has_party([*member; 2]));
+                        requests.instructed_ids.extend(own.map(|trade| (trade.number, id)));
+                    }
                     if let Some(key) = key {
                         requests.add_period(key, record.start_us, record.end_us);
                     }
@@ -130,7 +139,23 @@ impl<'a> Requests<'a> {
     }
 
     fn count_command(&mut self, command: &'a Command, outcome: &Outcome, count: i64) {
-        self.surpluses.entry(encode(&(command, outcome))).or_insert((0, command)).0 += count;
+        self.surpluses.entry(self.encode_answer(command, outcome)).or_insert((0, command)).0 +=
+            count;
+    }
+
+    /// Undoes what a node adds to an instruction; see [`crate::member::build_instruction`].
+    fn encode_answer(&self, command: &Command, outcome: &Outcome) -> Vec<u8> {
+        let Command::InstructTrades(items) = command else { return encode(&(command, outcome)) };
+        let mut items = items.clone();
+        for (reference, instruction) in &mut items {
+            if let TradeReference::Number(number) = reference {
+                *reference = self.instructed_ids.get(number).copied().unwrap_or(*reference);
+            }
+            if let TradeInstruction::Release { accepted_terms } = instruction {
+                *accepted_terms = None;
+            }
+        }
+        encode(&(Command::InstructTrades(items), outcome))
     }
 
     /// The ledger keeps the highest version of each setting. So a delayed request never overrides a later
@@ -160,38 +185,29 @@ impl<'a> Requests<'a> {
         self.check_versions(history, verdict);
         let is_same = sum_amounts(&history.deposits) == sum_amounts(&self.deposits);
         check!(verdict, CommandsOnce, is_same, "other deposits were credited than sent");
-        // A node repeats a stop from before its first epoch, because earlier rules do not remember it.
-        let early_commands = history
-            .commands
-            .iter()
-            .take_while(|it| !matches!(it.command, Command::ClaimEpoch { .. }));
-        let early_switch = early_commands
-            .filter(|it| matches!(it.command, Command::ReportFundingEnabled { .. }))
-            .last();
-        self.switch_surpluses[0] += i64::from(matches!(
-            early_switch,
-            Some(HistoryCommand {
-                command: Command::ReportFundingEnabled { is_enabled: false },
-                ..
-            })
-        ));
         for HistoryCommand { command, outcome, key, .. } in &history.commands {
             let has_key = key.is_some();
             match command {
                 // A node sends these by itself.
-                Command::ReportReady
-                | Command::Fence
-                | Command::ClaimEpoch { .. }
-                | Command::ReportRules { .. } => {}
-                _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+                Command::ReportReady | Command::ClaimEpoch { .. } | Command::ReportRules { .. } => {
+                }
+                _ if matches!(
+                    outcome,
+                    Outcome::Rejected(
+                        Rejection::RequestRepeated { .. } | Rejection::WrongHistoryEpoch
+                    )
+                ) => {}
                 // It is no answer to its key, so the member repeats it.
                 Command::Withdraw(_)
                     if has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {}
                 // A node sends this by itself while a conflicting row is queued.
-                Command::Instruct { instruction: Instruction::Hold, trades } if !has_key => {
+                Command::InstructTrades(items)
+                    if !has_key && items.iter().all(|it| it.1 == TradeInstruction::Dispute) =>
+                {
                     verdict.add_count("queued_conflict_holds", 1);
-                    let is_disputed = !trades.is_empty()
-                        && (is_lost || trades.iter().all(|it| self.disputed_trades.contains(it)));
+                    let is_disputed = |(reference, _): &(TradeReference, _)| matches!(reference, TradeReference::Number(it) if self.disputed_trades.contains(it));
+                    let is_disputed =
+                        !items.is_empty() && (is_lost || items.iter().all(is_disputed));
                     check!(
                         verdict,
                         CommandsOnce,

@@ -53,12 +53,12 @@ impl Checker<'_> {
                     use TradeRejection::*;
                     verdict.add_count(&format!("rejected.{rejection:?}"), 1);
                     match rejection {
-                        ConflictingTerms | ConflictingTermsHeld => {
+                        ConflictingTerms => {
                             verdict.add_count("conflicts", 1);
                             related.next().is_some() && same.is_none()
                         }
                         DateOutsideWindow => is_expired,
-                        MemberSuspended | NoAgreement | AgreementLimitExceeded => {
+                        MemberSuspended | NoAgreement | AgreementLimitExceeded | Withdrawn => {
                             let rejections = &self.histories[member.to_index()].rejections;
                             let logged = rejections.get(&hash_trade_id(trade_date, trade_id));
                             logged.is_some_and(|logged| logged.contains(&rejection))

@@ -25,6 +25,8 @@ pub struct MemberSummary {
     /// Empty in a local run without faults.
     pub latency_timeline: LatencyTimeline,
     pub timings: MemberTimings,
+    /// The accepted trades with a lower number than one that was submitted earlier to the same counterparty.
+    pub reordered_count: u64,
     /// Deposits less withdrawals, from the member's stream.
     pub movements: AssetDigest,
     /// The balances that a replica reported at the end, and its last settled batch at that time.

@@ -6,7 +6,15 @@ use kairn_member::MemberNode;
 use kairn_protocol::*;
 
 use super::{Fault, FaultKind};
-use crate::{DEALER, Exchange, Stop, clock::sleep_ms, files::copy_files, member::Member};
+use crate::{
+    DEALER, Exchange, Stop,
+    clock::sleep_ms,
+    files::copy_files,
+    member::{Member, build_instruction},
+};
+
+/// Twice the time for which a leader keeps a command that is ahead of its stream.
+const MAX_REORDER_DELAY_MS: u64 = 2_000;
 
 impl Fault<'_> {
     /// Runs `strike` on each chosen member, with the exclusive use of its machines. A fault that runs
@@ -141,10 +149,11 @@ pub async fn stop_funding(fault: &Fault<'_>) -> Result<String> {
     fault.strike_members(strike).await
 }
 
-/// The probe member signs two commands on one subject, and sends the second one first.
+/// The probe member sends two commands on one subject. The one of the later request has the lower
+/// sequence, and so applies first, although it is sent last.
 pub async fn reorder_commands(fault: &Fault<'_>) -> Result<String> {
     let member = fault.group.members.last().context("the plan has no member")?;
-    let client = member.direct_client.as_ref().context("the plan has no probe member")?;
+    let signer = member.direct_signer.as_ref().context("the plan has no probe member")?;
     fault.record_start(&[]);
     let asset = AssetId(1);
     let agree = |limit| Command::SetAgreements(vec![Agreement { submitter: DEALER, limit }]);
@@ -155,14 +164,25 @@ pub async fn reorder_commands(fault: &Fault<'_>) -> Result<String> {
     let find_last = |books: &kairn_member::Books| books.iter_pending(TradeNumber(0)).last();
     let last =
         member.call_node(async |node: MemberNode| Ok(node.read_books(find_last).await)).await?;
-    pairs.extend(
-        last.map(|it| it.trade.number)
-            .map(|trade| (Command::Hold { trade }, Command::Release { trade })),
-    );
-    for (earlier, later) in &pairs {
-        let sequence = client.reserve_sequences(2).await?;
-        member.execute_directly(later, sequence + 1).await?;
-        member.execute_directly(earlier, sequence).await?;
-    }
+    pairs.extend(last.map(|pending| {
+        let build = |it| build_instruction(TradeReference::Number(pending.trade.number), it);
+        (build(Instruction::Hold), build(Instruction::Release))
+    }));
+    let execute_pair = async |(earlier, later): &(Command, Command)| {
+        let first = signer.sign_command(later, None);
+        let second = signer.sign_command(earlier, Some(RequestVersion(first.sequence - 1)));
+        let submit_command = async |command: &Command, signed, delay_ms| {
+            let start_us = member.recorder.get_time_us();
+            sleep_ms(delay_ms).await;
+            let outcome = signer.submit_command(signed).await?;
+            anyhow::Ok(outcome.map(|it| member.record_command(start_us, None, command.clone(), it)))
+        };
+        let delay_ms = fault.random.draw_from(0..MAX_REORDER_DELAY_MS);
+        futures::try_join!(
+            submit_command(earlier, second, 0),
+            submit_command(later, first, delay_ms)
+        )
+    };
+    try_join_all(pairs.iter().map(execute_pair)).await?;
     Ok(format!("{} commands arrived after their replacements", pairs.len()))
 }

@@ -13,7 +13,11 @@ use super::{
     Fault,
     context::{format_replicas, list_replica_links},
 };
-use crate::{Cluster, Exchange, clock::sleep_ms, workload::submit_probe};
+use crate::{
+    Cluster, Exchange,
+    clock::sleep_ms,
+    workload::{sign_invalid_probe, submit_probe},
+};
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL_MS: u64 = 50;
@@ -76,9 +80,9 @@ async fn expect_refusals(fault: &Fault<'_>, replica: ReplicaId) -> Result<()> {
         return Ok(());
     }
     let (member, info) = (&fault.group.members[0], fault.monitor.get_info(replica)?);
-    // Sequence 0 is never valid, so a probe that reaches the log changes nothing.
+    let probe = sign_invalid_probe(member);
     let submit_trade =
-        async || Ok(matches!(submit_probe(member, &info, 0).await?, Outcome::Refused(_)));
+        async || Ok(matches!(submit_probe(member, &info, &probe).await?, Outcome::Refused(_)));
     let read_balance = async || {
         let channel = member.endpoint.connector.create_channel(&info.address, info.key);
         let request = QueryRequest { query: encode(&Query::Account { member: member.id }).into() };

@@ -66,6 +66,9 @@ pub async fn restore_backup(fault: &Fault<'_>) -> Result<String> {
         fault.start_member(member)?;
     }
     fault.monitor.wait_until_healthy().await?;
+    for signer in fault.group.members.iter().filter_map(|member| member.direct_signer.as_ref()) {
+        signer.resume_streams().await?;
+    }
     let get_phases = async || {
         fetch_current_status(&fault.monitor.client)
             .await
@@ -77,7 +80,7 @@ pub async fn restore_backup(fault: &Fault<'_>) -> Result<String> {
     sleep_ms(3 * fault.get_batch_interval_ms() / 4).await;
     ensure!(get_phases().await? == phases, "the restored network did not start paused");
     // The probe member's node only reads, and the drain renews its standing caps.
-    for member in fault.group.members.iter().filter(|it| it.direct_client.is_none()) {
+    for member in fault.group.members.iter().filter(|it| it.direct_signer.is_none()) {
         member.set_funding_enabled(true).await?;
     }
     fault.authorities.execute_command(Command::SetPaused { is_paused: false }).await?;

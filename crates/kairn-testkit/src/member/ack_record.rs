@@ -40,8 +40,12 @@ impl NumberRanges {
 pub struct Answers {
     /// The highest batch id in any answer.
     pub last_batch: BatchId,
-    /// The trades that a conflicting submission held.
-    pub held_ids: Vec<TradeId>,
+    /// The ids of the conflicting submissions, each of which may have disputed a trade.
+    pub conflicting_ids: Vec<TradeId>,
+    /// See [`crate::check::MemberSummary::reordered_count`].
+    pub reordered_count: u64,
+    /// By counterparty.
+    last_numbers: Vec<TradeNumber>,
     batches: Vec<BatchSummary>,
     accepted_numbers: NumberRanges,
     /// Rows that were submitted again and came back as duplicates, perhaps of themselves:
@@ -50,6 +54,19 @@ pub struct Answers {
 }
 
 impl Answers {
+    /// Call it for the requests that one task submitted to the node, in their order.
+    pub fn record_order(&mut self, trades: &[ScheduledTrade], acks: &[TradeAck]) {
+        for (trade, ack) in trades.iter().zip(acks) {
+            let &TradeAck::Accepted(number) = ack else { continue };
+            let index = trade.terms.counterparty.to_index();
+            if self.last_numbers.len() <= index {
+                self.last_numbers.resize(index + 1, TradeNumber(0));
+            }
+            let previous = std::mem::replace(&mut self.last_numbers[index], number);
+            self.reordered_count += u64::from(number < previous);
+        }
+    }
+
     #[inline]
     fn record_acceptance(&mut self, hash: u64, number: TradeNumber) {
         get_batch(&mut self.batches, number.batch_id()).acknowledged.insert(hash);
@@ -126,8 +143,8 @@ impl AckRecord {
         let (answers, first_row) = (&mut self.answers, self.acks.as_ref().map_or(0, Vec::len));
         for (row, (trade, &ack)) in (first_row..).zip(trades.zip(acks)) {
             let (TradeAck::Accepted(number) | TradeAck::Duplicate(number)) = ack else {
-                let is_held = ack == TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
-                answers.held_ids.extend(is_held.then_some(trade.trade_id));
+                let is_conflict = ack == TradeAck::Rejected(TradeRejection::ConflictingTerms);
+                answers.conflicting_ids.extend(is_conflict.then_some(trade.trade_id));
                 continue;
             };
             let id_hash = hash_trade_id(trade.trade_date, &trade.trade_id);

@@ -56,7 +56,7 @@ impl MemberGroup {
 
     /// Returns all members but the probe member.
     pub fn iter_traders(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().map(|member| &**member).filter(|member| member.direct_client.is_none())
+        self.members.iter().map(|member| &**member).filter(|member| member.direct_signer.is_none())
     }
 
     pub fn find_member(&self, id: MemberId) -> Option<&Member> {

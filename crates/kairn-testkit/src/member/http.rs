@@ -24,7 +24,7 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The API names a rejection only by its message. No workload expects another than these.
 const EXPECTED_REJECTIONS: [TradeRejection; 5] = [
     TradeRejection::ConflictingTerms,
-    TradeRejection::ConflictingTermsHeld,
+    TradeRejection::Withdrawn,
     TradeRejection::NoAgreement,
     TradeRejection::AgreementLimitExceeded,
     TradeRejection::MemberSuspended,

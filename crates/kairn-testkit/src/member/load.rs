@@ -10,15 +10,15 @@ use std::{
     },
 };
 
-use anyhow::{Context, Result, bail};
-use futures::{FutureExt, StreamExt, TryFutureExt, stream::FuturesOrdered};
+use anyhow::{Context, Result};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join_all, stream::FuturesOrdered};
 use kairn_member::{MemberError, MemberNode, NewTrade};
-use kairn_protocol::{Command, Receipt, TradeAck, TradeGroup};
+use kairn_protocol::TradeAck;
 use kairn_scenario::ScheduledTrade;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Member, http::HttpSubmitter, instructions::InstructedTrade};
+use super::{Member, http::HttpSubmitter, instructions::FollowedTrade};
 use crate::{Exchange, FollowUp, PlannedSubmission, clock::RunClock, plan::SubmissionIterator};
 
 /// Each unanswered HTTP request needs a connection, and a node takes 512.
@@ -48,14 +48,14 @@ pub struct LoadCounters {
 impl Member {
     /// Submits the plan's trades in an open loop: on schedule, whatever has been answered so far.
     pub(super) async fn play_trades(&self, clock: RunClock, counters: &LoadCounters) -> Result<()> {
-        let (instructed_trades, receiver) = mpsc::unbounded_channel();
+        let (followed_trades, receiver) = mpsc::unbounded_channel();
         let mut load = OpenLoop {
             member: self,
             submissions: self.plan.iter_submissions(self.id).peekable(),
             clock,
             counters,
             measured_period_us: self.plan.get_measured_period_us(),
-            instructed_trades,
+            followed_trades,
             unanswered: VecDeque::new(),
             unanswered_count: 0,
             queued_count: 0,
@@ -70,7 +70,7 @@ impl Member {
                 }
             }
         };
-        futures::try_join!(submit_trades, self.instruct_trades(receiver, clock)).map(drop)
+        futures::try_join!(submit_trades, self.follow_trades(receiver, clock)).map(drop)
     }
 
     #[inline]
@@ -80,27 +80,18 @@ impl Member {
 
     /// Submits trades outside the plan. Only [`Self::resubmit_trades`] adds them to the summary.
     pub async fn submit_trades(&self, trades: &[NewTrade]) -> Result<Vec<TradeAck>> {
-        let mut start_us = self.recorder.get_time_us();
-        let acks = match (&self.direct_client, trades.first()) {
-            (_, None) => Vec::new(),
-            (None, _) => {
+        let start_us = self.recorder.get_time_us();
+        let acks = match &self.direct_signer {
+            _ if trades.is_empty() => Vec::new(),
+            None => {
                 let submit = async |node: MemberNode| {
                     node.submit_trades(trades.to_vec()).await?.wait_for_acks().await
                 };
                 self.call_node(submit).await?
             }
-            (Some(client), Some(first)) => {
-                let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-                let command = Command::SubmitTrades(TradeGroup::pack(first.trade_date, rows));
-                let sequence = client.reserve_sequences(1).await?;
-                // That is a linearizable read, and no part of the acknowledgement's latency.
-                start_us = self.recorder.get_time_us();
-                let Receipt::Trades(acks) =
-                    client.execute_with_sequence(&command, sequence).await?
-                else {
-                    bail!("the receipt of a trade group has no acknowledgements")
-                };
-                acks.iter().collect()
+            Some(signer) => {
+                let groups = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
+                try_join_all(groups.map(|group| signer.submit_trades(group))).await?.concat()
             }
         };
         let mut remaining = acks.iter().copied();
@@ -166,7 +157,7 @@ struct OpenLoop<'a> {
     clock: RunClock,
     counters: &'a LoadCounters,
     measured_period_us: Range<u64>,
-    instructed_trades: mpsc::UnboundedSender<InstructedTrade>,
+    followed_trades: mpsc::UnboundedSender<FollowedTrade>,
     /// The requests without an answer, oldest first.
     unanswered: VecDeque<Request>,
     unanswered_count: usize,
@@ -281,10 +272,11 @@ impl OpenLoop<'_> {
         assert_eq!(acks.len(), trades.len(), "each trade must get one answer");
         self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);
         for (index, submission_time_us, follow_up) in follow_ups {
-            if let TradeAck::Accepted(number) | TradeAck::Duplicate(number) = acks[index] {
-                let trade = InstructedTrade { number, submission_time_us, follow_up };
+            if let TradeAck::Accepted(_) | TradeAck::Duplicate(_) = acks[index] {
+                let trade_id = trades[index].trade_id;
+                let trade = FollowedTrade { trade_id, submission_time_us, follow_up };
                 // The receiver ends early only together with this loop.
-                let _ = self.instructed_trades.send(trade);
+                let _ = self.followed_trades.send(trade);
             }
         }
         let new_trades = trades.iter().map(|trade| self.member.to_new_trade(trade));
@@ -296,6 +288,10 @@ impl OpenLoop<'_> {
                 .max_ack_us
                 .fetch_max(time_us.saturating_sub(trades[start].time_us), Relaxed);
             record.record_latencies(&trades[start..end], time_us);
+        }
+        // Requests on different connections have no order.
+        if !self.member.plan.uses_http(self.member.id) {
+            record.answers.record_order(&trades, &acks);
         }
         record.record_acks(new_trades.clone(), &acks, is_resubmission || follows_crash);
         let start_us = self.clock.get_start_time_ms() * 1000 + trades[0].time_us;

@@ -1,6 +1,7 @@
 //! A simulated member: the real member node, with a back office that plays a plan into it.
 
 mod ack_record;
+mod direct;
 mod group;
 mod http;
 mod instructions;
@@ -17,13 +18,14 @@ use std::{
 
 pub use ack_record::AckRecord;
 use anyhow::{Context, Result};
+pub use direct::{DirectSigner, build_row_group, list_acks};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
 pub use group::{MemberGroup, Overloaded};
 use http::{HttpSubmitter, build_api_config};
-use kairn_client::Client;
+pub use instructions::build_instruction;
 use kairn_member::{FundingPolicy, FundingRule, MemberError, MemberNode, NodeConfig, NodeOptions};
 use kairn_platform::Threading;
 use kairn_protocol::*;
@@ -88,7 +90,7 @@ pub struct Member {
     /// Of the member's first machine.
     pub endpoint: Endpoint,
     /// Present for the probe member, which signs its commands itself. Its node only reads.
-    pub direct_client: Option<Client>,
+    pub direct_signer: Option<DirectSigner>,
     pub ack_record: Mutex<AckRecord>,
     pub row_gate: RowGate,
     /// While an injected fault makes the node's disk fail: whether that has stopped the node.
@@ -113,7 +115,8 @@ impl Member {
     ) -> Self {
         Self {
             id,
-            direct_client: (plan.get_probe_member() == Some(id)).then(|| endpoint.create_client()),
+            direct_signer: (plan.get_probe_member() == Some(id))
+                .then(|| DirectSigner::new(id, endpoint.clone())),
             endpoint,
             ack_record: AckRecord::new(id, events.is_some()).with_schedule(plan).into(),
             row_gate: plan.instruction_order.create_gate(id),
@@ -168,7 +171,7 @@ impl Member {
         let config = NodeConfig { network, data_directory, funding, funding_rule };
         // A scenario's conflicting row must change nothing.
         let holds_conflicts = self.plan.get_workload().is_some();
-        let is_standby = is_standby || self.direct_client.is_some();
+        let is_standby = is_standby || self.direct_signer.is_some();
         let needs_promotion = !is_standby && *self.has_failed_over.lock();
         let observer = Arc::new(StreamObserver::new(self));
         let poller = Poller::new("the node starts", RESTART_TIMEOUT);
@@ -277,10 +280,11 @@ impl Member {
 
     /// Applies `command` once, however often the node crashes, and records its outcome.
     pub async fn execute_command(&self, command: &Command, key: &str) -> Result<Outcome> {
-        if let Some(client) = &self.direct_client {
-            return self.execute_directly(command, client.reserve_sequences(1).await?).await;
-        }
         let start_us = self.recorder.get_time_us();
+        if let Some(signer) = &self.direct_signer {
+            let outcome = signer.execute_command(command).await?;
+            return Ok(self.record_command(start_us, None, command.clone(), outcome));
+        }
         let execute = |node: MemberNode| async move {
             loop {
                 match node.execute_command(command.clone(), Some(key)).await {
@@ -294,31 +298,13 @@ impl Member {
         };
         let outcome = match self.call_node(execute).await {
             Err(MemberError::Rejected(rejection)) => Outcome::Rejected(rejection),
+            Err(MemberError::RequestSuperseded) => Outcome::Rejected(Rejection::Superseded),
             result => Outcome::Applied(result.with_context(|| format!("{command:?} failed"))?),
         };
         Ok(self.record_command(start_us, Some(key.to_owned()), command.clone(), outcome))
     }
 
-    /// Signs `command` of the probe member with `sequence`, and records its outcome.
-    pub async fn execute_directly(&self, command: &Command, sequence: u64) -> Result<Outcome> {
-        let client = self.direct_client.as_ref().context("only the probe member signs directly")?;
-        let start_us = self.recorder.get_time_us();
-        let outcome = client.submit_without_timeout(self.sign_command(command, sequence)).await?;
-        Ok(self.record_command(start_us, None, command.clone(), outcome))
-    }
-
-    pub fn sign_command(&self, command: &Command, sequence: u64) -> SignedCommand {
-        let Endpoint { network, key, .. } = &self.endpoint;
-        SignedCommand::sign(
-            network.compute_network_id(),
-            Principal::Member(self.id),
-            sequence,
-            command,
-            key,
-        )
-    }
-
-    fn record_command(
+    pub fn record_command(
         &self,
         start_us: u64,
         key: Option<String>,
@@ -375,6 +361,7 @@ impl Member {
             ack_latencies: acks.list_latencies(),
             ack_timeline: std::mem::take(&mut acks.timeline),
             latency_timeline: acks.latency_timeline.take().unwrap_or_default(),
+            reordered_count: acks.answers.reordered_count,
             timings: MemberTimings {
                 interval_latencies: std::mem::take(&mut acks.interval_latencies),
                 hop_stats: node.get_hop_stats(),

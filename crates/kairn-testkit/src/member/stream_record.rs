@@ -77,13 +77,6 @@ impl StreamRecord {
 
     fn record_command(&mut self, recorded: &RecordedCommand) {
         match &recorded.outcome {
-            Outcome::Applied(Receipt::Trades(acks)) => {
-                for ack in acks.iter() {
-                    if let TradeAck::Accepted(number) = ack {
-                        self.own_numbers.insert(number);
-                    }
-                }
-            }
             Outcome::Applied(Receipt::Rows(results)) => {
                 for result in results.iter() {
                     if let Ok(RowResult::Accepted { number, .. }) = result {
@@ -207,10 +200,7 @@ impl Observer for StreamObserver {
     fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
         let (member, certificate) = (self.member, &settled.certified.certificate);
         let BatchResult { batch_id, close_time_ms, .. } = certificate.result;
-        let copy_trades = || {
-            let called = CalledTrades::new(settled.call, certificate.result.rules());
-            (batch_id, called, settled.trades.clone())
-        };
+        let copy_trades = || (batch_id, CalledTrades::new(settled.call), settled.trades.clone());
         self.record_once(log_index, |record| {
             let batch = get_batch(&mut record.batches, batch_id);
             if let Some(clock) = record.clock {

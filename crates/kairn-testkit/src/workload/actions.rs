@@ -39,8 +39,9 @@ pub struct Actions<'a> {
 #[derive(Clone, Default)]
 pub(super) struct Sent {
     pub trades: Vec<(MemberId, NewTrade)>,
-    /// Each with its idempotency key.
+    /// These and the instructions each have their idempotency key.
     pub commands: Vec<(MemberId, Command, String)>,
+    pub instructions: Vec<(MemberId, (TradeDate, TradeId), Instruction, String)>,
     pub deposits: Vec<Command>,
     pub suspended_members: BTreeSet<MemberId>,
 }
@@ -64,7 +65,7 @@ impl<'a> Actions<'a> {
     pub async fn play_actions(&self, clock: RunClock) -> Result<()> {
         try_join_all(self.group.members.iter().map(async |member| {
             if self.workload.get_profile(member.id).funding == FundingStyle::StandingCap {
-                self.grant_ample_caps(member, member.direct_client.is_some()).await?;
+                self.grant_ample_caps(member, member.direct_signer.is_some()).await?;
             }
             anyhow::Ok(())
         }))
@@ -97,6 +98,7 @@ impl<'a> Actions<'a> {
             }
             (16..32, _) => return self.repeat_trade(member).await,
             (32..40, _) => return self.answer_trade(member).await,
+            (86..90, _) => return self.instruct_new_trade(member).await,
             (40..52, _) => return self.instruct_trade(member).await,
             (52..58, _) => return self.withdraw_reserved(member).await,
             (58..65, _) => Command::Withdraw(AssetAmount { asset, amount }),
@@ -180,6 +182,17 @@ impl<'a> Actions<'a> {
         member.execute_command(&command, &key).await.map(drop)
     }
 
+    pub(super) async fn send_instruction(
+        &self,
+        member: &Member,
+        id: (TradeDate, TradeId),
+        instruction: Instruction,
+    ) -> Result<()> {
+        let key = self.generate_name(member);
+        self.sent.borrow_mut().instructions.push((member.id, id, instruction, key.clone()));
+        member.instruct_trade(id, instruction, &key).await.map(drop)
+    }
+
     pub(super) async fn grant_ample_caps(
         &self,
         member: &Member,
@@ -235,19 +248,32 @@ impl<'a> Actions<'a> {
         // With the same salt, parties on different machines often choose the same trade.
         let salt = self.random.choose_item([0, self.random.draw_seed()]);
         let Some(booked) = choose_pending(member, salt).await? else { return Ok(()) };
-        let (trade, counterparty) = (booked.number, booked.terms.counterparty);
+        let (id, counterparty) = ((booked.trade_date, booked.trade_id), booked.terms.counterparty);
         let steps = self.random.choose_item([
-            [(member.id, Command::Hold { trade }), (member.id, Command::Release { trade })],
-            [(member.id, Command::Cancel { trade }), (counterparty, Command::Cancel { trade })],
-            [(member.id, Command::Hold { trade }), (counterparty, Command::Cancel { trade })],
+            [(member.id, Instruction::Hold), (member.id, Instruction::Release)],
+            [(member.id, Instruction::Cancel), (counterparty, Instruction::Cancel)],
+            [(member.id, Instruction::Hold), (counterparty, Instruction::Cancel)],
         ]);
-        for (sender, command) in steps {
+        for (sender, instruction) in steps {
             if let Some(sender) = self.group.find_member(sender) {
-                self.execute_command(sender, command).await?;
+                self.send_instruction(sender, id, instruction).await?;
                 self.sleep_randomly().await;
             }
         }
         Ok(())
+    }
+
+    /// Holds or withdraws a new id, perhaps while its row is on its way.
+    async fn instruct_new_trade(&self, member: &Member) -> Result<()> {
+        let trade = self.generate_trade(member);
+        let instruction = self.random.choose_item([Instruction::Hold, Instruction::Cancel]);
+        let instruct =
+            self.send_instruction(member, (trade.trade_date, trade.trade_id), instruction);
+        let submit = async {
+            self.random.sleep_randomly(100).await;
+            self.submit_trades(member, &[trade]).await
+        };
+        futures::try_join!(instruct, submit).map(drop)
     }
 
     /// Asks for the whole balance of an asset from which a closed batch has reserved a debit.

@@ -111,6 +111,9 @@ impl Actions<'_> {
             let commands = sent.commands.iter().filter(|it| it.0 == member.id && is_repeated());
             try_join_all(commands.map(|(_, command, key)| member.execute_command(command, key)))
                 .await?;
+            let instructions =
+                sent.instructions.iter().filter(|it| it.0 == member.id && is_repeated());
+            try_join_all(instructions.map(|it| member.instruct_trade(it.1, it.2, &it.3))).await?;
             let generated = self.group.plan.iter_trades(member.id).take_while(|_| is_restored);
             let others = sent.trades.iter().filter(|it| it.0 == member.id).map(|it| it.1);
             let trades = generated.map(|trade| member.to_new_trade(&trade)).chain(others);
@@ -155,16 +158,16 @@ impl Actions<'_> {
 
     /// Matches and releases the member's pending trades, and returns their number.
     async fn drain_member(&self, member: &Member, sent: &Sent) -> Result<usize> {
-        let holds = sent.commands.iter().filter_map(|(sender, command, _)| match command {
-            Command::Hold { trade } if *sender == member.id => Some(*trade),
-            _ => None,
-        });
-        let holds = BTreeSet::from_iter(holds);
-        let held_ids = member.ack_record.lock().answers.held_ids.clone();
+        let holds =
+            sent.instructions.iter().filter(|it| (it.0, it.2) == (member.id, Instruction::Hold));
+        let mut held_ids =
+            BTreeSet::from_iter(holds.map(|(_, (_, trade_id), ..)| trade_id.compute_key()));
+        let conflicting_ids = member.ack_record.lock().answers.conflicting_ids.clone();
+        held_ids.extend(conflicting_ids.iter().map(TradeId::compute_key));
         let read_pending = async |node: MemberNode| {
             let last_batch = node.client().get_identity().await?.settled_batch;
             node.wait_for_batch(last_batch.next()).await?;
-            let (holds, held_ids) = (holds.clone(), held_ids.clone());
+            let held_ids = held_ids.clone();
             let select_trades = move |books: &Books| {
                 let (mut pending_count, mut received, mut held) = (0, Vec::new(), Vec::new());
                 for pending in books.iter_pending(TradeNumber(0)) {
@@ -175,8 +178,8 @@ impl Actions<'_> {
                     {
                         received.push(to_new_trade(trade));
                     }
-                    if holds.contains(&trade.number) || held_ids.contains(&trade.trade_id) {
-                        held.push(trade.number);
+                    if held_ids.contains(&trade.trade_id.compute_key()) {
+                        held.push((trade.trade_date, trade.trade_id));
                     }
                 }
                 (pending_count, received, held)
@@ -187,7 +190,7 @@ impl Actions<'_> {
         tracing::debug!(member = %member.id, pending_count, ?received, ?held);
         let submissions = received.chunks(MAX_REPEATED_TRADES).map(|it| member.submit_trades(it));
         try_join_all(submissions).await?;
-        let release = |trade| self.execute_command(member, Command::Release { trade });
+        let release = |id| self.send_instruction(member, id, Instruction::Release);
         try_join_all(held.into_iter().map(release)).await?;
         Ok(pending_count)
     }

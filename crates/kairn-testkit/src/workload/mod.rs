@@ -31,7 +31,7 @@ pub use issuers::play_deposits;
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use kairn_scenario::{Scenario, ScenarioMember, ScheduledTrade, Settings};
 use market::Market;
-pub use probe::submit_probe;
+pub use probe::{sign_invalid_probe, submit_probe};
 use rayon::prelude::*;
 pub use scenario_events::play_events;
 pub use shortages::ScheduledDeposits;

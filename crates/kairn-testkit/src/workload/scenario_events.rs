@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use kairn_client::Client;
 use kairn_protocol::{
-    AssetId, BatchId, Deposit, Instruction, MemberId, Principal, TradeAck, limits::MAX_AMOUNT,
+    AssetId, BatchId, Deposit, Instruction, MemberId, Principal, limits::MAX_AMOUNT,
 };
 use kairn_scenario::{Action, Scenario, build_deposit_commands};
 
@@ -100,21 +100,17 @@ async fn play_instructions(group: &MemberGroup, sequence: &[OrderedItem]) -> Res
         let is_early = index == 0 && instruction.instruction == Instruction::Hold;
         let lead_us = if is_early { HOLD_LEAD_US } else { 0 };
         group.get_clock().sleep_until(time_us.saturating_sub(lead_us)).await;
-        let mut number = None;
         for earlier in &sequence[..index] {
-            if let OrderedItem::Row(row) = earlier
-                && let TradeAck::Accepted(found) | TradeAck::Duplicate(found) =
-                    get_member(row.submitter).row_gate.wait_for_ack(row.index).await
-                && [row.submitter, row.counterparty].contains(&instruction.member)
-            {
-                number = Some(found);
+            if let OrderedItem::Row(row) = earlier {
+                get_member(row.submitter).row_gate.wait_for_ack(row.index).await;
             }
         }
         let (member, trade_id) = (get_member(instruction.member), instruction.trade_id);
-        let command = instruction.to_command(member.get_trade_date(), number);
         // A rejection, such as for a settled trade, is an outcome of the scenario.
         let key = format!("instruction-{index}-{:x}", trade_id.compute_key().0);
-        let result = member.execute_command(&command, &key).await;
+        let result = member
+            .instruct_trade((member.get_trade_date(), trade_id), instruction.instruction, &key)
+            .await;
         result.with_context(|| format!("cannot play an instruction for trade {trade_id}"))?;
     }
     Ok(())

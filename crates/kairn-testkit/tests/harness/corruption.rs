@@ -65,6 +65,18 @@ fn edit_events(edit: impl Fn(&mut Event) + 'static) -> Corruption {
     })
 }
 
+/// Replaces the result of each row with the one that `edit` returns.
+fn replace_results(edit: fn(RowResult) -> RowResult) -> Corruption {
+    edit_events(move |event| {
+        if let Event::CommandRecorded(recorded) = event
+            && let Outcome::Applied(Receipt::Rows(results)) = &mut recorded.outcome
+        {
+            let edited = Vec::from_iter(results.iter().map(|result| edit(result.unwrap())));
+            *results = RowResults::new(results.first_number, &edited);
+        }
+    })
+}
+
 /// Delivers each event that `is_selected` accepts `count` times.
 fn repeat_events(count: usize, is_selected: fn(&Event) -> bool) -> Corruption {
     replace_events(move |event| vec![event.clone(); if is_selected(&event) { count } else { 1 }])
@@ -116,14 +128,14 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("settled trades retried", Audit, edit_statements(|statement| statement.rolled.clear())),
         ("rolled trades cancelled", ExactlyOnce, edit_statements(|statement| statement.cancelled = statement.retried.clone())),
         ("rolled trades dropped", Audit, corrupt!(edit_events, FundingCalled(call) => call.retried = Default::default())),
-        ("a backlog that no batch carries", Audit, corrupt!(edit_events, FundingCalled(call) => (call.retried, call.carried) = Default::default())),
+        ("parked trades in the positions", FrozenPositions, corrupt!(edit_events, FundingCalled(call) => call.carried = None)),
         ("a retried trade outside the batch", ExactlyOnce, edit_statements(|statement| statement.retried.push(TradeNumber::new(BatchId(999), 0)))),
         ("wrong positions", FrozenPositions, corrupt!(edit_events, FundingCalled(call) => call.positions.pop())),
         ("other positions on a replica", FrozenPositions, corrupt!(edit_answers, Answer::Batch(Some(view)) => view.positions_digest = Digest::ZERO)),
         ("delivery without payment", Atomicity, edit_statements(|statement| statement.transfers.retain(|transfer| transfer.asset != AssetId::CASH))),
         ("transfers without a receiver", Atomicity, edit_statements(|statement| statement.transfers.retain(|transfer| transfer.amount < 0))),
         ("transfers applied twice", Atomicity, edit_statements(|statement| statement.transfers.extend(statement.transfers.clone()))),
-        ("parties with different terms", Atomicity, corrupt!(edit_events, TradeReceived { terms, .. } => terms.amount += 1)),
+        ("parties with different terms", Atomicity, corrupt!(edit_events, CounterpartySubmitted(notice) => notice.terms.amount += 1)),
         ("batches settled twice", OrderedFinality, repeat_events(2, |event| matches!(event, Settled(_)))),
         ("a skipped batch", OrderedFinality, repeat_events(0, |event| matches!(event, FundingCalled(call) if call.batch_id.0 == 3))),
         ("minority certificates", OrderedFinality, corrupt!(edit_events, BatchSettled(report) => report.certificate.attestations.truncate(2))),
@@ -136,7 +148,7 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("caps that nobody granted", Authorisation, corrupt!(edit_exchanges, Exchange::FundingDecision { checksum, .. } => *checksum ^= 1)),
         ("unbounded exclusion", Exclusion, corrupt!(edit_events, BatchSettled(report) => report.counts.exclusion_rounds = 18)),
         ("rolls without exclusion", Audit, corrupt!(edit_events, BatchSettled(report) => report.exclusions.clear())),
-        ("held trades settled", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::Release { .. })))),
+        ("held trades settled", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::InstructTrades(_))))),
         ("stale accounts", LinearizableReads, delay_reads(|query| matches!(query, Query::Account { .. }))),
         ("stale trade statuses", LinearizableReads, delay_reads(|query| matches!(query, Query::Trade { .. }))),
         ("acknowledged trades not found", LinearizableReads, corrupt!(edit_answers, Answer::Trade(view) => *view = None)),
@@ -162,10 +174,21 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("a wrong available balance", Balances, corrupt!(edit_events, CommandRecorded(recorded) =>
             if let Outcome::Rejected(Rejection::InsufficientBalance { available }) = &mut recorded.outcome { *available += 1 })),
         ("one key with several outcomes", CommandsOnce, corrupt!(edit_exchanges, Exchange::Command { key: Some(key), .. } => key.clear())),
-        ("conflicts that hold nothing", Audit, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
-            acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::ConflictingTerms)) })),
-        ("rows withdrawn without the flag", TradeDurability, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
-            acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::Withdrawn)) })),
+        ("conflicts that hold nothing", Audit, repeat_events(0, |event| matches!(event, ConflictHeld { .. }))),
+        ("rows withdrawn without a cancellation", TradeDurability, replace_results(|result| match result {
+            RowResult::Rejected(_) => RowResult::Rejected(TradeRejection::Withdrawn),
+            result => result,
+        })),
+        ("acknowledged matches that the log defers", TradeDurability, replace_results(|result| match result {
+            RowResult::Duplicate(_) => RowResult::Deferred(Deferral::TermsNeeded),
+            result => result,
+        })),
+        ("matches that miss their batch", TradeDurability, corrupt!(edit_events, BatchFrozen { time_ms, .. } => *time_ms += 60_000)),
+        ("a gap in a stream", Audit, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::ClaimEpoch { .. })))),
+        ("a late instruction that applies", Audit, corrupt!(edit_events, CommandRecorded(recorded) =>
+            if let Outcome::Applied(Receipt::InstructionOutcomes(outcomes)) = &mut recorded.outcome {
+                outcomes.iter_mut().filter(|it| **it == InstructionOutcome::Superseded).for_each(|it| *it = InstructionOutcome::Recorded)
+            })),
         ("another history on a replica", IdenticalStreams, corrupt!(edit_exchanges, Exchange::HistoryCopy { replica: ReplicaId(2), checksum, .. } => *checksum ^= 1)),
         ("a covered member excluded", Audit, corrupt!(edit_events, BatchSettled(report) =>
             report.exclusions.push(kairn_protocol::Exclusion { member: MemberId(9), round: 1, asset: AssetId::CASH, shortfall: 1 }))),
@@ -190,6 +213,7 @@ const SUMMARY_CORRUPTIONS: &[(&str, Guarantee, SummaryCorruption)] = &[
     ("a transfer without a receiver", Atomicity, |it| it.summaries[0].batches[0].received_transfers.insert(1)),
     ("parties that settled different trades", Atomicity, |it| it.summaries[0].batches[0].sold.insert(1)),
     ("a wrong closing balance", Balances, |it| it.summaries[0].closing_balances.add_amount(AssetId(1), 1)),
+    ("trades out of their order", TradeDurability, |it| it.summaries[0].reordered_count = 1),
     ("a missing summary", Liveness, |it| it.summaries.truncate(1)),
     ("a repeated summary", Liveness, |it| it.summaries.push(it.summaries[0].clone())),
     ("a summary of another plan", Liveness, |it| it.summaries[1].plan_digest = Digest::ZERO),

@@ -62,6 +62,10 @@ async fn run_forgeries(seed: u64) -> u64 {
     market.operator.execute(&Command::SetGateway(gateway.clone())).await.unwrap();
     sleep_ms(1000).await;
 
+    let readers = KEY_NAMES.map(|name| {
+        let connector = cluster.create_connector("reader", &derive_key(name));
+        kairn_client::Client::new(&cluster.config, derive_key(name), environment.clone(), connector)
+    });
     let rotation_round = rng.random_range(5..ROUND_COUNT - 5);
     for round in 0..ROUND_COUNT {
         if round == rotation_round {
@@ -73,13 +77,18 @@ async fn run_forgeries(seed: u64) -> u64 {
         }
         let member_name = *KEY_NAMES.choose(rng).unwrap();
         let forger = [member_name, "gateway", "replica-1"][seed as usize % 3];
+        // Only the stream's next sequence can apply.
+        let identities = readers.iter().map(|reader| Box::pin(reader.get_identity()));
+        let sequence = futures::future::select_ok(identities).await.unwrap().0.next_sequence;
         let sign_withdrawal = |key_name, amount| {
             let command = Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount });
-            SignedCommand::sign(
+            let payload = SignedCommand::encode_tagged_payload(&command, &CommandFields::default());
+            let signer = Principal::Member(MEMBER);
+            SignedCommand::sign_payload(
                 network_id,
-                Principal::Member(MEMBER),
-                100 + round,
-                &command,
+                signer,
+                sequence,
+                payload,
                 &derive_key(key_name),
             )
         };
@@ -127,13 +136,7 @@ async fn run_forgeries(seed: u64) -> u64 {
     }
     sleep_ms(10_000).await;
 
-    let connector = cluster.create_connector("reader", &derive_key(KEY_NAMES[1]));
-    let reader = kairn_client::Client::new(
-        &cluster.config,
-        derive_key(KEY_NAMES[1]),
-        environment,
-        connector,
-    );
+    let reader = &readers[1];
     let (end_index, mut streams) = (reader.get_identity().await.unwrap().log_index, Vec::new());
     for replica in REPLICAS {
         let (mut pages, mut frames) =

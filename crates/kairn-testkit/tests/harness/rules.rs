@@ -87,7 +87,7 @@ impl Market {
         seller: u16,
         amount: u64,
         count: u64,
-    ) -> Result<Vec<TradeAck>, ClientError> {
+    ) -> Result<Vec<RowResult>, ClientError> {
         let terms = TradeTerms {
             side: Side::Buy,
             counterparty: MemberId(seller),
@@ -95,18 +95,16 @@ impl Market {
             quantity: 1,
             amount,
         };
-        let ids: Vec<_> =
-            (self.trade_count..self.trade_count + count).map(|id| id.to_string()).collect();
+        let rows = Vec::from_iter((self.trade_count..self.trade_count + count).map(|id| {
+            let trade_id = TradeId::new(id.to_string().as_bytes()).unwrap();
+            Row::Terms(TermsRow::new(trade_id, terms, RequestVersion(0)))
+        }));
         self.trade_count += count;
-        let rows = ids.iter().map(|id| (id.as_bytes(), terms));
-        let command =
-            Command::SubmitTrades(TradeGroup::pack(TradeDate::from_time_ms(START_TIME_MS), rows));
-        let receipt =
-            self.members[buyer].with_timeout(Duration::from_secs(3)).execute(&command).await?;
-        let Receipt::Trades(acks) = receipt else {
-            panic!("{receipt:?}, expected Receipt::Trades")
-        };
-        Ok(acks.iter().collect())
+        let group = RowGroup::pack(TradeDate::from_time_ms(START_TIME_MS), 0, rows.iter());
+        let client = self.members[buyer].with_timeout(Duration::from_secs(3));
+        let receipt = client.execute(&Command::SubmitRows(group)).await?;
+        let Receipt::Rows(results) = receipt else { panic!("{receipt:?}, expected Receipt::Rows") };
+        Ok(results.iter().map(Result::unwrap).collect())
     }
 
     async fn start_schedule(&self) {
@@ -207,7 +205,7 @@ async fn revocation_returns_only_the_undrawn_cap_and_a_repeated_increase_applies
 async fn self_trade_is_rejected_and_cycles_settle_without_assets() {
     let mut market = Market::start().await;
     let acks = market.buy_bonds(0, 0, 100, 1).await.unwrap();
-    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::SelfTrade)]);
+    assert_eq!(acks, [RowResult::Rejected(TradeRejection::SelfTrade)]);
     for (buyer, seller) in [(0, 1), (1, 0), (0, 1), (1, 2), (2, 0)] {
         market.buy_bonds(buyer, seller, 100, 1).await.unwrap();
     }
@@ -220,7 +218,7 @@ async fn limits_are_enforced_on_entry_and_the_largest_amounts_stop_no_replica() 
     let mut market = Market::start().await;
     let group_size = MAX_GROUP_TRADES as u64;
     let parameters = market.cluster.config.genesis.parameters.clone();
-    let parameters = Parameters { max_batch_trades: 100, max_retry_trades: 1000, ..parameters };
+    let parameters = Parameters { max_batch_trades: 100, ..parameters };
     market.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
     market.fund_member(0, CASH, MAX_AMOUNT, MAX_AMOUNT).await;
     market.fund_member(1, BOND, MAX_AMOUNT, MAX_AMOUNT).await;
@@ -229,14 +227,17 @@ async fn limits_are_enforced_on_entry_and_the_largest_amounts_stop_no_replica() 
     let result = market.central_bank.execute(&Command::Deposit(vec![deposit])).await;
     assert_eq!(result, Err(ClientError::Rejected(Rejection::SupplyExceeded(CASH))));
     let acks = market.buy_bonds(0, 1, MAX_AMOUNT + 1, 1).await.unwrap();
-    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::InvalidAmount)]);
+    assert_eq!(acks, [RowResult::Rejected(TradeRejection::InvalidAmount)]);
     let result = market.buy_bonds(0, 1, 1, group_size + 1).await;
     assert!(matches!(result, Err(ClientError::Rejected(Rejection::Invalid(_)))), "{result:?}");
-    market.buy_bonds(0, 1, MAX_AMOUNT, group_size).await.unwrap();
-    let error = market.buy_bonds(2, 1, 1, 1).await.unwrap_err();
-    assert!(error.to_string().contains("max_batch_trades"), "{error}");
+    let results = market.buy_bonds(0, 1, MAX_AMOUNT, group_size).await.unwrap();
+    let deferral = RowResult::Deferred(Deferral::BatchFull);
+    assert!(matches!(results[0], RowResult::Accepted { .. }), "{:?}", results[0]);
+    assert_eq!(market.buy_bonds(0, 1, 1, 1).await.unwrap(), [deferral]);
+    // A member that has not used its share of the full batch is not deferred.
+    assert_ne!(market.buy_bonds(2, 1, 1, 1).await.unwrap(), [deferral]);
 
-    // One purchase is covered. The others keep rolling, in slices.
+    // One purchase is covered. The others keep rolling.
     market.start_schedule().await;
     sleep_ms(8000).await;
     for id in REPLICAS {
@@ -288,7 +289,7 @@ async fn only_a_member_can_put_its_assets_at_risk() {
     let revocation = Agreement { submitter: MemberId(2), limit: AgreementLimit::Revoked };
     market.members[1].execute(&Command::SetAgreements(vec![revocation])).await.unwrap();
     let acks = market.buy_bonds(2, 1, 1, 1).await.unwrap();
-    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::NoAgreement)]);
+    assert_eq!(acks, [RowResult::Rejected(TradeRejection::NoAgreement)]);
     // The buyer has the cash, but has granted no cap.
     market.buy_bonds(0, 1, 100, 1).await.unwrap();
     assert_eq!(market.settle_first_batch().await.rolled_count, 1);

@@ -23,19 +23,6 @@ impl StreamReader {
         let version = parts.version.unwrap_or(RequestVersion(signed.sequence));
         let command = parts.command;
         match (&command, &outcome) {
-            (Command::SubmitTrades(group), Outcome::Applied(Receipt::Trades(acks))) => {
-                for (row, ack) in group.iter_rows().zip(acks.iter()) {
-                    let row = row?;
-                    let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
-                    let id = (group.trade_date, &trade_id.context("a trade id is invalid")?);
-                    match ack {
-                        TradeAck::Accepted(number) => self.add_trade(id, row.terms, number, true),
-                        TradeAck::Duplicate(_) => {}
-                        TradeAck::Rejected(rejection) => self.add_rejection(id, rejection),
-                    }
-                }
-                return Ok(());
-            }
             (Command::SubmitRows(group), Outcome::Applied(Receipt::Rows(results))) => {
                 return self.read_rows(signed.sequence, group, results);
             }
@@ -52,10 +39,11 @@ impl StreamReader {
             (_, Outcome::Rejected(Rejection::Superseded)) => {
                 self.verdict.add_count("superseded_commands", 1);
             }
-            (_, Outcome::Applied(Receipt::InstructionOutcomes(outcomes))) => {
-                let superseded =
-                    outcomes.iter().filter(|it| **it == InstructionOutcome::Superseded);
-                self.verdict.add_count("superseded_instructions", superseded.count() as u64);
+            (
+                Command::InstructTrades(items),
+                Outcome::Applied(Receipt::InstructionOutcomes(outcomes)),
+            ) => {
+                items.iter().zip(outcomes).for_each(|(item, it)| self.read_instruction(*item, *it));
             }
             _ => {}
         }
@@ -86,6 +74,26 @@ impl StreamReader {
             }
         }
         Ok(())
+    }
+
+    fn read_instruction(
+        &mut self,
+        item: (TradeReference, TradeInstruction),
+        outcome: InstructionOutcome,
+    ) {
+        match (item, outcome) {
+            (_, InstructionOutcome::Superseded) => {
+                self.verdict.add_count("superseded_instructions", 1)
+            }
+            // The node then rejects its queued rows with the id, and does not send them.
+            (
+                (TradeReference::Id(date, id), TradeInstruction::Cancel),
+                InstructionOutcome::Recorded,
+            ) => {
+                self.add_rejection((date, &id), TradeRejection::Withdrawn);
+            }
+            _ => {}
+        }
     }
 
     fn add_match(&mut self, number: TradeNumber) {

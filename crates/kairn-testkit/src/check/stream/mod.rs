@@ -144,9 +144,6 @@ impl StreamReader {
         statements: &mut FxHashMap<BatchId, Statement>,
     ) -> anyhow::Result<()> {
         match event {
-            Event::TradeReceived { number, trade_date, trade_id, terms } => {
-                self.add_trade((trade_date, &trade_id), terms, number, false);
-            }
             Event::CounterpartySubmitted(notice) => {
                 let SubmissionNotice { number, trade_date, trade_id, terms, .. } = notice;
                 self.add_trade((trade_date, &trade_id), terms, number, false);

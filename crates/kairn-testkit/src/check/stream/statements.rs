@@ -55,7 +55,7 @@ impl StreamReader {
 
         let summary = get_batch(&mut self.history.summaries, batch_id);
         summary.add_statement(member, &call, &statement, &certified.certificate);
-        self.outcomes.start_batch(summary, CalledTrades::new(&call, result.rules()));
+        self.outcomes.start_batch(summary, CalledTrades::new(&call));
         self.read_outcomes(&statement);
         self.outcomes.finish_batch(get_batch(&mut self.history.summaries, batch_id));
         let (call, statement) = (compute_checksum(&call), compute_checksum(certified));

@@ -1,7 +1,10 @@
 //! A member without an outbox or books: it submits, funds, and checks each answer. The audit
 //! recomputes its positions and statements.
 
-use std::convert::Infallible;
+use std::{
+    convert::Infallible,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -13,7 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{Calendar, report::Resubmissions};
-use crate::Workload;
+use crate::{
+    Workload,
+    member::{build_row_group, list_acks},
+};
 
 const GROUP_TRADES: usize = 1024;
 /// The trades of one member and day that each check submits again.
@@ -31,6 +37,7 @@ pub(super) struct StreamProgress {
 pub(super) struct Member {
     id: MemberId,
     client: Client,
+    next_group_sequence: AtomicU64,
     workload: Workload,
     calendar: Calendar,
     /// The first number of each group of each batch. The trades are generated again when needed.
@@ -41,20 +48,37 @@ pub(super) struct Member {
 impl Member {
     pub fn new(id: MemberId, client: Client, workload: Workload, calendar: Calendar) -> Self {
         let (first_numbers, progress) = Default::default();
-        Self { id, client, workload, calendar, first_numbers, progress }
+        let next_group_sequence = CommandStream::Trades.compute_first_sequence(NodeEpoch(0)).into();
+        Self { id, client, next_group_sequence, workload, calendar, first_numbers, progress }
     }
 
     async fn submit_group<'a>(
         &self,
         date: TradeDate,
         trades: impl ExactSizeIterator<Item = &'a ScheduledTrade> + Clone,
-    ) -> Result<TradeAcks> {
+    ) -> Result<Vec<TradeAck>> {
         let row_count = trades.len();
-        let group = TradeGroup::pack(date, trades.map(|it| (it.trade_id.as_bytes(), it.terms)));
-        match self.client.execute(&Command::SubmitTrades(group)).await? {
-            Receipt::Trades(acks) if acks.row_count as usize == row_count => Ok(acks),
-            receipt => bail!("{row_count} trades of member {} got {receipt:?}", self.id),
-        }
+        let group = build_row_group(date, trades.map(|it| (it.trade_id, it.terms)));
+        let payload = SignedCommand::encode_tagged_payload(&group, &CommandFields::default());
+        let (client, sequence) = (&self.client, self.next_group_sequence.fetch_add(1, Relaxed));
+        let signer = Principal::Member(self.id);
+        let signed = SignedCommand::sign_payload(
+            client.network_id(),
+            signer,
+            sequence,
+            payload,
+            client.key(),
+        );
+        // The later groups wait for this one, even if its caller stops.
+        let outcome = tokio::spawn(client.submit_without_timeout(signed)).await??;
+        let acks = list_acks(&Client::convert_outcome(outcome, sequence)?)?;
+        let acks = Vec::from_iter(acks.into_iter().flatten());
+        let (id, ack_count) = (self.id, acks.len());
+        ensure!(
+            ack_count == row_count,
+            "{row_count} trades of member {id} got {ack_count} answers"
+        );
+        Ok(acks)
     }
 
     /// Returns the first number of `trades`, all of which `batch_id` must accept.
@@ -64,12 +88,15 @@ impl Member {
         trades: &[ScheduledTrade],
     ) -> Result<TradeNumber> {
         let acks = self.submit_group(self.calendar.compute_date(batch_id), trades.iter()).await?;
-        ensure!(
-            acks.exceptions.is_empty() && acks.first_number.batch_id() == batch_id,
-            "new trades of member {} in batch {batch_id} got {acks:?}",
-            self.id
-        );
-        Ok(acks.first_number)
+        let is_accepted = |ack: &TradeAck| matches!(ack, TradeAck::Accepted(_));
+        match acks[..] {
+            [TradeAck::Accepted(first), ..]
+                if first.batch_id() == batch_id && acks.iter().all(is_accepted) =>
+            {
+                Ok(first)
+            }
+            _ => bail!("new trades of member {} in batch {batch_id} got {acks:?}", self.id),
+        }
     }
 
     /// Submits the member's generated trades of `batch_id`, and returns their count.
@@ -101,7 +128,7 @@ impl Member {
         let Some((_, first_number)) = trades.first() else { return Ok(0) };
         let date = self.calendar.compute_date(first_number.batch_id());
         let acks = self.submit_group(date, trades.iter().map(|(trade, _)| trade)).await?;
-        for ((trade, number), ack) in trades.iter().zip(acks.iter()) {
+        for ((trade, number), ack) in trades.iter().zip(acks) {
             let (trade_id, expected) = (trade.trade_id, get_expected(*number));
             ensure!(ack == expected, "trade {trade_id} of {date} got {ack:?}, not {expected:?}");
         }
@@ -136,7 +163,7 @@ impl Member {
         loop {
             for event in decode_events(&stream.next_page().await?.frames) {
                 match event?.1 {
-                    Event::TradeReceived { .. } => progress.received_count += 1,
+                    Event::CounterpartySubmitted(_) => progress.received_count += 1,
                     Event::FundingCalled(call) => self.answer_call(&call).await?,
                     Event::Settled(certified) => {
                         let statement = certified.open_statement(self.id)?;
