@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
     BatchCounts, BatchId, BatchReport, BatchTimings, Capability, CertifiedStatement, Command,
-    DecodeError, Event, FundingCall, Instruction, InstructionOutcome, LogIndex, MemberId, Outcome,
-    Principal, Receipt, RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId,
+    DecodeError, Event, FundingCall, InstructionOutcome, LogIndex, MemberId, Outcome, Principal,
+    Receipt, RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId, TradeInstruction,
     TradeNumber,
 };
 use rayon::prelude::*;
@@ -113,7 +113,7 @@ impl ResultCollector {
         self.timings.insert(batch_id, timings);
     }
 
-    /// Takes each event of each stream once, in the stream's order. `TradeReceived` is optional.
+    /// Takes each event of each stream once, in the stream's order. It needs none about a counterparty's rows or instructions.
     pub fn record_event(
         &mut self,
         stream: StreamId,
@@ -135,9 +135,6 @@ impl ResultCollector {
             }
             (Event::FundingClosed { batch_id }, None) => {
                 self.partial_batches.entry(*batch_id).or_default().close_index = log_index;
-            }
-            (Event::CounterpartyInstruction { trade, instruction: Instruction::Hold }, _) => {
-                self.waiting.record_withdrawal(log_index, *trade);
             }
             (Event::Settled(certified), Some(member)) => {
                 let batch_id = certified.certificate.result.batch_id;
@@ -184,12 +181,15 @@ impl ResultCollector {
         let Outcome::Applied(receipt) = &recorded.outcome else { return Ok(()) };
         let (signer, command) = (recorded.command.signer, recorded.command.decode_command()?);
         match (signer, &command, receipt) {
-            (Principal::Member(submitter), Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-                self.outcomes.record_group(submitter, group, acks)?;
+            (Principal::Member(submitter), Command::SubmitRows(group), Receipt::Rows(results)) => {
+                self.outcomes.record_group(submitter, group, results)?;
             }
-            (_, _, Receipt::InstructionOutcomes(outcomes)) => {
-                for outcome in outcomes {
-                    if let InstructionOutcome::Cancelled(number) = outcome {
+            (_, Command::InstructTrades(items), Receipt::InstructionOutcomes(outcomes)) => {
+                for ((_, instruction), outcome) in items.iter().zip(outcomes) {
+                    if let (_, InstructionOutcome::Cancelled(number))
+                    | (TradeInstruction::Hold, InstructionOutcome::Applied(number)) =
+                        (instruction, outcome)
+                    {
                         self.waiting.record_withdrawal(log_index, *number);
                     }
                 }

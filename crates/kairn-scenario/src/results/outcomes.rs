@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    BatchId, FundingCall, MemberId, Statement, Trade, TradeAck, TradeAcks, TradeGroup, TradeId,
-    TradeNumber,
+    BatchId, FundingCall, MemberId, Row, RowGroup, RowResult, RowResults, Statement, Trade,
+    TradeId, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -66,13 +66,13 @@ impl OutcomeWriter {
     pub(super) fn record_group(
         &mut self,
         submitter: MemberId,
-        group: &TradeGroup,
-        acks: &TradeAcks,
+        group: &RowGroup,
+        results: &RowResults,
     ) -> Result<(), CollectError> {
-        for (row, ack) in group.iter_rows().zip(acks.iter()) {
-            let row = row?;
-            let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
-            if let (TradeAck::Accepted(number), Some(trade_id)) = (ack, trade_id) {
+        for (row, result) in group.iter_rows().zip(results.iter()) {
+            if let (Row::Terms(row), RowResult::Accepted { number, .. }) = (row?, result?)
+                && let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id)
+            {
                 self.record_trade(row.terms.to_trade(submitter, number), trade_id);
             }
         }

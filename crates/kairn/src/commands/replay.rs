@@ -20,7 +20,7 @@ pub struct ReplayArgs {
     /// The directory for the result files, which replace those of an earlier run
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// The version of the settlement rules: 5, or 6, which no network can activate yet
+    /// The version of the settlement rules: 6, or 5 to compare with release 0.6.0
     #[arg(long, value_name = "N", default_value_t = Rules::NEWEST.version())]
     rules: u32,
     /// Exclude whole members, and readmit none of their trades

@@ -1,0 +1,32 @@
+# One model of the rules
+
+## Problem
+
+The checker had a model of rules 5 of its own: 1,000 lines that replayed each member's stream. The auditor recomputes the same things, and already had rules 6.
+A second model of rules 6 would have repeated eligibility, instruction records, versioned caps and the close's checks, and every later feature would have needed it too.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Port the checker's model | About 1,000 new lines, and a third implementation that shares its author's reading of the design with the second. |
+| Let the auditor report its state to the checker, through a hook | The checks of reads need each account after each entry. The auditor is one pass over all streams, so `load merge` would have had to audit a whole run to rebuild one lost member's summary. |
+| **Read what each stream states, and audit the same bytes** | A stream states every effect: a receipt has the revoked amount, and a statement has the draws, the transfers and the fate of each listed trade. So the checker needs no rule, stays parallel by member, and the auditor is unchanged. |
+
+The checker keeps what the history cannot show: what clients sent and were told, and when. It also keeps the reason that a rejected withdrawal gives, and the bound on the rounds of exclusion, which the auditor does not check.
+
+What this costs: the auditor stops at its first violation, and reports it as `Audit`, not under a guarantee's name. `load verify` now runs an audit, on top of that of `load merge`.
+
+## The promises of rules 6
+
+| Promise | The auditor checks | The checker checks |
+|---|---|---|
+| Commands apply in the order of their stream | each sequence is its stream's next | a member's trades with one counterparty are numbered in the order in which it submitted them |
+| Each row has a final result | the result | the answer equals it, and a rejected row is never accepted |
+| A match that is acknowledged before `Freeze` joins that batch | a match before `Freeze` in the log joins it | a match that the log has after a `Freeze` was not acknowledged before that entry's time |
+| A delayed instruction never overrides a later one | a lower version never overrides a higher one | a request has a higher version than each that was answered before it was sent |
+
+The summaries could no longer compare the positions with the net of a statement's trades: a call omits parked trades and waiting ones, and has earlier ones that the statement may not list.
+Each member's summary now keeps the net of every trade that has rolled, and sums those that the call names.
+
+The first version of the check of versions failed 4 of 200 seeds. The fault that runs two nodes sends one key through both, and only the second attempt's start was recorded.
