@@ -39,7 +39,10 @@ impl Member {
         let (start_us, request_key) =
             (self.recorder.get_time_us(), RequestKey::new(key.as_bytes(), &command));
         let instruct = |node: MemberNode| async move {
-            let (trade, start) = (InstructedTrade { trade_date, trade_id }, node.start_request());
+            let (trade, start) = (
+                InstructedTrade { trade_date, trade_id },
+                node.context().order.start_request(None),
+            );
             node.instruct_trades(instruction, &[trade], Some(request_key), start).await
         };
         let outcome = match &self.direct_signer {

@@ -85,7 +85,7 @@ impl Member {
             _ if trades.is_empty() => Vec::new(),
             None => {
                 let submit = async |node: MemberNode| {
-                    node.submit_trades(trades.to_vec()).await?.wait_for_acks().await
+                    Ok(node.submit_trades(trades.to_vec()).await?.wait_for_acks().await?)
                 };
                 self.call_node(submit).await?
             }
@@ -187,7 +187,7 @@ impl OpenLoop<'_> {
                     None => {
                         let trades = trades.iter().map(|it| self.member.to_new_trade(it)).collect();
                         let acks = node.submit_trades(trades).await?.wait_for_acks();
-                        acks.map_ok(|acks| (acks, false)).right_future()
+                        acks.map_ok(|acks| (acks, false)).err_into().right_future()
                     }
                 };
                 answers.push_back(answer.map_ok(move |(acks, is_resubmission)| Answer {
