@@ -243,7 +243,12 @@ pub(super) fn replay_page(
         }
     }
     let entries = prepare_entries(entries, admission.directory(), SignatureCheck::Verify);
-    for (index, entry) in entry_indexes.into_iter().zip(entries) {
+    for (index, mut entry) in entry_indexes.into_iter().zip(entries) {
+        if admission.find_awaited_close(&entry).is_some() {
+            let totals = settlement.get_final_totals();
+            entry
+                .set_final_totals(totals.context("a batch settles before its funding has closed")?);
+        }
         let matches = trade_index.lookup(entry.lookups())?;
         let output = admission.apply(index, entry, &matches, |keys| trade_index.lookup(keys))?;
         trade_index.insert(&output.new_records)?;
