@@ -8,7 +8,7 @@ use kairn_http::ServerConfig;
 use kairn_member_api::ApiClient;
 use serde::Deserialize;
 
-use crate::fix::FixConfig;
+use crate::{directory::DirectoryConfig, fix::FixConfig, parse_account_id};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +21,7 @@ pub struct ConnectorConfig {
     /// Serves `/livez`, `/readyz` and `/metrics`.
     pub monitoring: Option<ServerConfig<7400>>,
     pub fix: Option<FixConfig>,
+    pub iso20022: Option<DirectoryConfig>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -41,6 +42,7 @@ impl ConnectorConfig {
             .chain(&mut config.member.certificate_file)
             .chain(config.monitoring.iter_mut().flat_map(ServerConfig::iter_paths_mut))
             .chain(config.fix.iter_mut().flat_map(FixConfig::iter_paths_mut))
+            .chain(config.iso20022.iter_mut().flat_map(DirectoryConfig::iter_paths_mut))
             .for_each(|relative| *relative = resolve_path(path, relative));
         Ok(config)
     }
@@ -49,7 +51,11 @@ impl ConnectorConfig {
 impl Validate for ConnectorConfig {
     fn validate(&self) -> Result<(), String> {
         self.monitoring.iter().try_for_each(|server| server.validate("monitoring"))?;
-        self.fix.as_ref().ok_or("the configuration needs a [fix] table")?.validate()
+        self.accounts.iter().try_for_each(|account| parse_account_id(account).map(drop))?;
+        if self.fix.is_none() && self.iso20022.is_none() {
+            return Err("the configuration needs a [fix] or an [iso20022] table".to_owned());
+        }
+        self.fix.iter().try_for_each(FixConfig::validate)
     }
 }
 

@@ -45,11 +45,21 @@ pub async fn execute_instructions(
             }
         }
         let mut submitted = submit_trades(client, &trades).await?.into_iter();
-        let mut cancelled = cancel_trades(client, own_bic, cancellations).await?.into_iter();
+        // A trade without an answer can be accepted later, so its cancellation must not fail now.
+        let unanswered =
+            submitted.as_slice().iter().find(|it| matches!(it, Outcome::Unanswered(_)));
+        let unanswered = unanswered.cloned();
+        let mut cancelled = match &unanswered {
+            Some(outcome) => vec![outcome.clone(); cancellations.len()].into_iter(),
+            None => cancel_trades(client, own_bic, cancellations).await?.into_iter(),
+        };
         outcomes.extend(segment.iter().filter_map(|instruction| match instruction {
             Instruction::New(_) => submitted.next(),
             Instruction::Cancel(_) => cancelled.next(),
         }));
+        if let Some(outcome) = unanswered {
+            outcomes.resize(instructions.len(), outcome);
+        }
     }
     Ok(outcomes)
 }

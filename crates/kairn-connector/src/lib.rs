@@ -7,16 +7,19 @@
 mod channel;
 mod config;
 pub mod decimal;
+mod directory;
 mod execution;
 pub mod fix;
+pub mod iso20022;
 mod mapping;
 mod model;
 mod monitoring;
 mod process;
+pub mod status;
 
 pub use config::{ConnectorConfig, MemberApiConfig};
 pub use execution::execute_instructions;
-pub use mapping::{SettlementOptions, TradeFields, TradeMapper, truncate_text};
+pub use mapping::{SettlementOptions, TradeFields, TradeMapper, parse_account_id, truncate_text};
 pub use model::{
     Cancellation, FileError, InboundMessage, Instruction, NewTrade, Outcome, Rejection,
     RejectionCode, Side, TradeTarget,

@@ -145,6 +145,7 @@ impl TradeMapper {
                 quantity: U64(self.parse_quantity(fields.quantity)?),
                 amount: U64(self.parse_amount(fields.amount, fields.currency)?),
             },
+            trade_date: fields.trade_date,
             side: fields.side,
             has_common_reference: fields.is_common_reference,
             is_face_amount: fields.is_face_amount,
@@ -160,6 +161,14 @@ fn parse_positive(text: &str, scale: u32, name: &str, code: Code) -> Result<u64,
         Err(error) => error.to_string(),
     };
     Err(Rejection::new(code, format!("{name} {:?} {predicate}", truncate_text(text))))
+}
+
+/// Checks an id that a user declares for the member's account, which every format must carry.
+pub fn parse_account_id(text: &str) -> Result<String, String> {
+    match (1..=34).contains(&text.chars().count()) && !text.contains(char::is_control) {
+        true => Ok(text.to_owned()),
+        false => Err(format!("account {text:?} is not 1 to 34 printable characters")),
+    }
 }
 
 /// Returns as much of a message's `text` as a reason quotes.

@@ -4,7 +4,7 @@ use kairn_member_api::types::TradeRequest;
 use kairn_protocol::{TradeDate, TradeRejection};
 
 /// The member's side of a trade. The buyer receives the securities.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Side {
     Buy,
     Sell,
@@ -44,6 +44,7 @@ pub enum Instruction {
 #[derive(Clone, Debug)]
 pub struct NewTrade {
     pub request: TradeRequest,
+    pub trade_date: TradeDate,
     pub side: Side,
     /// Whether the counterparty's message must have the same `trade_id`. Otherwise the trade is
     /// rejected under a trusted agreement.
@@ -71,6 +72,14 @@ pub struct Cancellation {
     pub isin: Option<String>,
     pub quantity: Option<u64>,
     pub amount: Option<u64>,
+}
+
+impl Cancellation {
+    /// Names the trade that the sender's own reference stood for in an earlier message.
+    pub fn set_target(&mut self, trade_date: TradeDate, trade_id: &str) {
+        self.target = TradeTarget::Id(trade_id.to_owned());
+        self.trade_date.get_or_insert(trade_date);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

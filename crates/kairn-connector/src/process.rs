@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ConnectorConfig,
     channel::{ChannelContext, retry_request},
+    directory::run_channel,
     fix::run_acceptor,
     monitoring::Monitor,
 };
@@ -25,6 +26,8 @@ pub fn run_process(config: ConnectorConfig) -> anyhow::Result<()> {
     let _lock = environment.file_system.lock_directory(&directory).with_context(describe_error)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let (shutdown, monitor) = (watch_shutdown_signals()?, Arc::<Monitor>::default());
+        // The runtime waits for the thread of the directory channel, also after an error.
+        let _shutdown_guard = shutdown.clone().drop_guard();
         let serve_monitoring = async {
             let Some(server) = &config.monitoring else { return std::future::pending().await };
             let token = Token::load_or_create(&server.token_file, &environment)?;
@@ -66,6 +69,13 @@ async fn run_channels(
         let contexts = fix.sessions.iter().map(|it| create_context(format!("fix-{}", it.comp_id)));
         let contexts = contexts.collect::<Result<_, _>>()?;
         channels.spawn(run_acceptor(fix.clone(), contexts, shutdown.clone()));
+    }
+    if let Some(directories) = &config.iso20022 {
+        let channel = run_channel(directories.clone(), create_context("iso20022".to_owned())?);
+        let (shutdown, runtime) = (shutdown.clone(), tokio::runtime::Handle::current());
+        channels.spawn_blocking(move || {
+            runtime.block_on(shutdown.run_until_cancelled(channel)).unwrap_or(Ok(()))
+        });
     }
     loop {
         tokio::select! {

@@ -112,7 +112,7 @@ fn wait_for_readiness(address: &str, expected_status: u16) {
 }
 
 /// Starts the connector `name` of the member `bic`, whose configuration ends with `tables`.
-fn start_connector(workspace: &mut Workspace, name: &str, bic: &str, tables: &str) {
+pub fn start_connector(workspace: &mut Workspace, name: &str, bic: &str, tables: &str) {
     let member: toml::Table =
         workspace.read_file(&format!("network/members/{bic}/member.toml")).parse().unwrap();
     let [address, token_file] =

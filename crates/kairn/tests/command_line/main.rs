@@ -9,6 +9,7 @@ mod format_fixtures;
 mod gateways;
 mod input_files;
 mod instruction_files;
+mod iso20022;
 mod keys;
 mod member;
 mod offline;

@@ -11,6 +11,7 @@ mod reports;
 mod standby;
 mod statement;
 mod submit;
+mod submit_messages;
 mod trade_instructions;
 
 use crate::output::Output;
@@ -21,7 +22,7 @@ use trade_instructions::{TradeInstructionArgs, instruct_trades};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BackOfficeCommand {
-    /// Member: submit the trades of a CSV file. Safe to repeat with the same trade date
+    /// Member: submit the trades of a CSV file, or of message files. Safe to repeat with the same trade date
     Submit(WithNode<submit::SubmitArgs>),
     /// Member: look up one trade
     Trade(WithNode<reports::TradeArgs>),

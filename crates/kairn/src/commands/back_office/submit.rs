@@ -12,9 +12,12 @@ use kairn_protocol::{TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
-use super::reports::print_outages;
+use super::{
+    reports::print_outages,
+    submit_messages::{MessageArgs, submit_messages},
+};
 use crate::{
-    exit::{DefiniteFailure, WRITES},
+    exit::{DefiniteFailure, UsageError, WRITES},
     input::{FileArgs, InputFile, Record, Records, Totals, schemas::SUBMIT},
     output::{Output, format_optional, format_table},
 };
@@ -36,8 +39,11 @@ const HOLDS_CONFLICTS: usize = SUBMIT.get_index("holds_conflicts");
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
     /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date.
-    /// That of `kairn queued` also has holds_conflicts
-    file: PathBuf,
+    /// That of `kairn queued` also has holds_conflicts. With --format, one or more files of messages
+    #[arg(id = "file", value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    message_args: MessageArgs,
     /// The date of the rows without a trade_date. There is no default: a trade is identified by
     /// its date and id, so a file that is submitted again on another day must keep its date
     #[arg(long, value_name = "YYYY-MM-DD")]
@@ -68,11 +74,18 @@ pub async fn submit_trades(
     args: SubmitArgs,
     output: Output,
 ) -> anyhow::Result<()> {
+    if let Some(format) = args.message_args.format {
+        return submit_messages(client, format, &args.files, &args.message_args.accounts, output)
+            .await;
+    }
+    let [path] = &args.files[..] else {
+        return Err(UsageError("pass one CSV file; several files need --format").into());
+    };
     WRITES.set_repeat_option(match args.trade_date {
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
-    let file = InputFile::load(&args.file, &SUBMIT, &args.file_args)?;
+    let file = InputFile::load(path, &SUBMIT, &args.file_args)?;
     let node = client.get_status().await?;
     print_outages(&node, output);
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
