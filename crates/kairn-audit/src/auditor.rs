@@ -49,6 +49,8 @@ pub struct AuditSummary {
     pub pending: u64,
     /// The trades that settled in the batch that acknowledged them.
     pub first_batch_settled: u64,
+    /// The closes that reported reaching their work limit. A covered trade may have rolled in them.
+    pub unfinished_close_count: u64,
     /// The number of times that the end of the log was abandoned, each of which began a history epoch.
     pub restore_count: u64,
     pub history_epoch: HistoryEpochId,
@@ -165,6 +167,7 @@ impl Auditor {
                 cancelled: 0,
                 pending: 0,
                 first_batch_settled: 0,
+                unfinished_close_count: 0,
                 restore_count: 0,
                 history_epoch: HistoryEpochId(0),
             },

@@ -61,6 +61,10 @@ pub enum ViolationKind {
     WrongReadmission(TradeNumber),
     #[error("trade {0} rolled for a position whose remaining cover could pay for it")]
     WrongBlocker(TradeNumber),
+    #[error("trade {newer} settled although the older delivery {older} could have in its place")]
+    OlderDeliveryRolled { older: TradeNumber, newer: TradeNumber },
+    #[error("overdue trade {0} rolled although the cover sufficed for it and all older ones")]
+    OverdueTradeRolled(TradeNumber),
     #[error("asset {0} has at least as many transfers as non-zero positions")]
     ExcessTransfers(AssetId),
     #[error("{0} trades are retried in one batch, which exceeds max_retry_trades")]
@@ -167,6 +171,8 @@ impl ViolationKind {
             | Self::WrongStreamOrder { .. }
             | Self::MissingExclusion(_)
             | Self::WrongBlocker(_)
+            | Self::OlderDeliveryRolled { .. }
+            | Self::OverdueTradeRolled(_)
             | Self::ExcessRetries(_)
             | Self::InvalidRetry(_)
             | Self::WithheldRetry(_)

@@ -45,6 +45,14 @@ impl Parallelism {
         }
     }
 
+    /// Sorts `items`. The order of those with equal keys is unspecified, so no result may depend on it.
+    pub fn sort_by_key<T: Send, K: Ord>(self, items: &mut [T], get_key: impl Fn(&T) -> K + Sync) {
+        match self.limit_to(items.len() / 4) {
+            Self::Sequential => items.sort_unstable_by_key(get_key),
+            Self::CurrentPool => items.par_sort_unstable_by_key(get_key),
+        }
+    }
+
     /// Calls both functions, and returns their results.
     pub(crate) fn join<A: Send, B: Send>(
         self,

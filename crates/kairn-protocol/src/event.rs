@@ -4,13 +4,13 @@
 //! on every replica, and a member's books are a function of its stream alone. The streams together
 //! hold every recorded command, so an auditor can recompute the whole history from them.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, EncodedPositions,
-    FundingCall, HistoryEpoch, LogIndex, MemberId, OptionalTerms, Outcome, PublicKey,
-    SignedCommand, StreamId, TradeDate, TradeId, TradeNumber, TradeTerms, decode, decode_sequence,
-    encode_into, trade::serialize_bytes,
+    AssetAmount, AssetId, BatchId, Capability, Certificate, CertifiedStatement, DecodeError,
+    EncodedPositions, FundingCall, HistoryEpoch, LogIndex, MemberId, OptionalTerms, Outcome,
+    PublicKey, SignedCommand, StreamId, TradeDate, TradeId, TradeNumber, TradeTerms,
+    codec::read_field, decode, decode_sequence, encode_into, trade::serialize_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,10 +101,59 @@ pub enum Instruction {
 
 /// The operator's and the auditor's view of a settled batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct BatchReport {
     pub certificate: Certificate,
     pub counts: BatchCounts,
     pub exclusions: Vec<Exclusion>,
+    /// From rules 6: the close reached its work limit, so a trade that the remaining cover could pay
+    /// for may have rolled. The binary encoding of an earlier report ends before this field.
+    #[serde(default)]
+    pub is_unfinished: bool,
+}
+
+impl Serialize for BatchReport {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() || has_unfinished_field(&self.certificate) {
+            Self::serialize(self, serializer)
+        } else {
+            (&self.certificate, self.counts, &self.exclusions).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for BatchReport {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            Self::deserialize(deserializer)
+        } else {
+            deserializer.deserialize_tuple(REPORT_FIELD_COUNT, BinaryReportVisitor)
+        }
+    }
+}
+
+const REPORT_FIELD_COUNT: usize = 4;
+
+fn has_unfinished_field(certificate: &Certificate) -> bool {
+    certificate.result.rules().has(Capability::EligibleTrades)
+}
+
+/// Reads [`BatchReport::is_unfinished`] only if the certificate's rules have it.
+struct BinaryReportVisitor;
+
+impl<'de> de::Visitor<'de> for BinaryReportVisitor {
+    type Value = BatchReport;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a batch report")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<BatchReport, A::Error> {
+        let certificate = read_field(&mut fields)?;
+        let (counts, exclusions) = (read_field(&mut fields)?, read_field(&mut fields)?);
+        let is_unfinished = has_unfinished_field(&certificate) && read_field(&mut fields)?;
+        Ok(BatchReport { certificate, counts, exclusions, is_unfinished })
+    }
 }
 
 /// The size of a batch and of the work that it took. Every replica counts the same.
@@ -113,7 +162,10 @@ pub struct BatchCounts {
     /// New trades, and the `retried_count` earlier ones that the batch carried or retried.
     pub trade_count: u64,
     pub retried_count: u64,
+    /// The pairs of members with a trade. From rules 6, this and `leg_count` count the trades that
+    /// `Freeze` netted, and no waiting ones.
     pub edge_count: u64,
+    /// The combinations of such a pair and an instrument.
     pub leg_count: u64,
     pub settled_count: u64,
     pub rolled_count: u64,

@@ -110,18 +110,26 @@ impl Backlog {
         self.pair_counts.keys().copied()
     }
 
-    /// Finds a trade that a position of `member` blocks although its debit is at most the position's slack.
-    /// It reads only the least debit of each position.
-    pub(super) fn find_unblocked_trade(
+    /// Returns the least debit of each position of `member` that blocks a trade, with that trade.
+    pub(super) fn iter_least_debits(
         &self,
         member: MemberId,
-        get_slack: impl Fn(AssetId) -> i128,
-    ) -> Option<TradeNumber> {
-        let blocked = &self.members.get(member.to_index())?.blocked;
-        let find_least = |asset: u32| blocked.range((AssetId(asset), 0, TradeNumber(0))..).next();
-        let mut least = std::iter::successors(find_least(0), |(asset, ..)| find_least(asset.0 + 1));
-        least
-            .find(|(asset, debit, _)| i128::from(*debit) <= get_slack(*asset))
-            .map(|(.., number)| *number)
+    ) -> impl Iterator<Item = (AssetId, u64, TradeNumber)> {
+        let blocked = self.members.get(member.to_index()).map(|it| &it.blocked);
+        let find_least =
+            move |asset: u32| blocked?.range((AssetId(asset), 0, TradeNumber(0))..).next().copied();
+        std::iter::successors(find_least(0), move |(asset, ..)| find_least(asset.0 + 1))
+    }
+
+    /// Returns the trades that a position blocks, and that debit it by at most `max_debit`.
+    pub(super) fn iter_blocked(
+        &self,
+        (member, asset): (MemberId, AssetId),
+        max_debit: i128,
+    ) -> impl Iterator<Item = TradeNumber> {
+        let max_debit = max_debit.clamp(0, u64::MAX.into()) as u64;
+        let keys = (asset, 0, TradeNumber(0))..=(asset, max_debit, TradeNumber(u64::MAX));
+        let blocked = self.members.get(member.to_index()).map(|it| it.blocked.range(keys));
+        blocked.into_iter().flatten().map(|(.., number)| *number)
     }
 }

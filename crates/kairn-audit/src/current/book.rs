@@ -47,14 +47,17 @@ pub(crate) struct BookTrade {
     /// By party index.
     pub(crate) records: Option<Box<[PartyRecord; 2]>>,
     pub(crate) state: TradeState,
+    /// The first batch that froze the trade. It is set when the trade leaves that batch.
+    pub(crate) age: Option<BatchId>,
     /// By party index: why the trade was last parked. The accepting batch states this if it lacks the trade.
     pub(crate) parking_reasons: Option<[RollReason; 2]>,
 }
 
 impl BookTrade {
     pub(crate) fn new(trade: Trade, submitter: MemberId, identity: TradeIdentity) -> Self {
-        let (state, records, parking_reasons) = (TradeState::Parked, None, None);
-        Self { trade, submitter, identity, is_unmatched: false, records, state, parking_reasons }
+        let (state, age, records, parking_reasons) = (TradeState::Parked, None, None, None);
+        let is_unmatched = false;
+        Self { trade, submitter, identity, is_unmatched, records, state, age, parking_reasons }
     }
 
     pub(super) fn get_agreement(&self) -> AgreementParties {
@@ -84,6 +87,7 @@ pub(crate) struct IdRecord {
 /// A batch that is collecting or funding.
 #[derive(Default)]
 pub(super) struct OpenTrades {
+    is_frozen: bool,
     pub(super) accepted_count: u32,
     /// The trades that have joined it, and that an earlier batch accepted.
     pub(super) earlier: BTreeSet<TradeNumber>,
@@ -155,14 +159,19 @@ impl Book {
 
     /// Returns the trades that `batch_id` accepted or that have joined it, in ascending order of number.
     pub(super) fn iter_batch(&self, batch_id: BatchId) -> impl Iterator<Item = &BookTrade> {
-        let OpenTrades { accepted_count, earlier } = &self.batches[&batch_id];
+        let OpenTrades { accepted_count, earlier, .. } = &self.batches[&batch_id];
         let accepted = (0..*accepted_count).map(move |index| TradeNumber::new(batch_id, index));
         earlier.iter().copied().chain(accepted).map(|number| &self.trades[&number])
     }
 
     pub(super) fn set_state(&mut self, number: TradeNumber, state: TradeState) {
-        let entry = self.get_trade_mut(number);
+        let entry = self.trades.get_mut(&number).expect("the trade is unsettled");
         let (trade, old_state) = (entry.trade, std::mem::replace(&mut entry.state, state));
+        if let TradeState::Joined(batch_id) = old_state
+            && self.batches.get(&batch_id).is_some_and(|batch| batch.is_frozen)
+        {
+            entry.age.get_or_insert(batch_id);
+        }
         match old_state {
             TradeState::Waiting(blocker) => self.backlog.remove_trade(&trade, blocker),
             TradeState::Joined(batch_id) if batch_id != number.batch_id() => {
@@ -265,7 +274,7 @@ impl Auditor {
         if std::mem::take(&mut self.book.has_new_available_member) {
             self.update_trades(|entry| entry.state == TradeState::Parked);
         }
-        self.book.batches.entry(self.collecting_batch).or_default();
+        self.book.batches.entry(self.collecting_batch).or_default().is_frozen = true;
         let first_id = (self.clock.index_floor, TradeKey(0));
         self.book
             .id_records

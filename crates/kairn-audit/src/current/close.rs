@@ -125,7 +125,7 @@ impl Auditor {
         let cancelled = self.apply_decisions(batch_id, &decisions);
         self.check_lists(&statements, &cancelled)?;
         if let Some(rounds) = rounds {
-            self.check_selection(batch, &rounds, (&settled, joined.len()), &movements, report)?;
+            self.check_selection(batch, &rounds, &settled, &movements, report)?;
         }
 
         let sum_amounts =
@@ -265,6 +265,7 @@ impl Auditor {
         }
         self.summary.settled += (settled.len() + cancelled.len()) as u64;
         self.summary.cancelled += cancelled.len() as u64;
+        self.summary.unfinished_close_count += u64::from(report.is_unfinished);
         self.summary.first_batch_settled += summary.new_settled_count;
         summary
     }

@@ -5,6 +5,7 @@ mod book;
 mod calls;
 mod close;
 mod instructions;
+mod priority;
 mod record;
 mod rows;
 mod selection;

@@ -1,8 +1,8 @@
-//! Checks exclusion, and rules 1 to 3 of the close in `journal/close.md`, without repeating its search.
+//! Checks exclusion, and the rules of the close in `docs/settlement.md`, without repeating its search.
 
-use kairn_protocol::{AssetId, BatchReport, Exclusion, MemberId, Trade};
+use kairn_protocol::{BatchReport, Exclusion, MemberId, Trade};
 
-use super::{backlog::Leg, book::TradeState};
+use super::{backlog::Leg, book::TradeState, priority::Selection};
 use crate::{
     Auditor, ViolationKind,
     funding::{CLOSING_ROUND, FundingBatch, NO_ROUND, list_exclusion_rounds},
@@ -10,11 +10,6 @@ use crate::{
     statement::Movements,
     violation::{Check, require},
 };
-
-/// The ledger may stop looking for payable trades after this many visits, and `VISITS_PER_TRADE` more for
-/// each trade that joined the batch.
-const BASE_VISIT_LIMIT: u64 = 1 << 22;
-const VISITS_PER_TRADE: u64 = 16;
 
 /// Returns the net debit of `legs` to the members that `rounds` has not excluded before `round`.
 fn sum_debit(legs: &[Leg], rounds: &[u32], round: u32) -> i128 {
@@ -77,7 +72,7 @@ impl Auditor {
         &self,
         batch: &FundingBatch,
         rounds: &[u32],
-        (settled, joined_count): (&[Trade], usize),
+        settled: &[Trade],
         movements: &[Movements],
         report: &BatchReport,
     ) -> Check {
@@ -100,36 +95,15 @@ impl Auditor {
                 && !(self.directory.parameters.is_readmission_enabled
                     && (call.authorisation.is_some() || account.has_standing_cap()))
         }));
-        // Every trade debits both of its parties.
-        let has_party_out =
-            |trade: &Trade| get_parties(trade).iter().any(|it| stays_out[it.to_index()]);
-        if let Some(trade) = settled.iter().find(|trade| has_party_out(trade)) {
+        let selection = Selection { auditor: self, batch, rounds, stays_out, settled, movements };
+        if let Some(trade) = settled.iter().find(|trade| selection.has_party_out(trade)) {
             return Err(ViolationKind::WrongReadmission(trade.number));
         }
-
-        if report.counts.readmission_trade_visits
-            >= BASE_VISIT_LIMIT + VISITS_PER_TRADE * joined_count as u64
-        {
-            return Ok(());
+        if !report.is_unfinished {
+            self.workers
+                .try_map_items(selection.iter_debtors(), |it| selection.check_blockers(it))?;
+            selection.check_delivery_order()?;
         }
-        let get_slack = |member: MemberId, asset| {
-            self.get_cover(batch, member, asset) + movements[member.to_index()].get_net(asset)
-        };
-        let members = iter_member_ids(rounds.len()).filter(|member| !stays_out[member.to_index()]);
-        self.workers.try_map_items(members, |member| {
-            let unblocked =
-                self.book.backlog.find_unblocked_trade(member, |asset| get_slack(member, asset));
-            let Some(number) = unblocked else { return Ok(()) };
-            let trade = &self.book.trades[&number].trade;
-            let is_payable = !has_party_out(trade)
-                && get_slack(trade.buyer, AssetId::CASH) >= trade.amount.into()
-                && get_slack(trade.seller, trade.instrument) >= trade.quantity.into();
-            Err(if is_payable {
-                ViolationKind::CoveredTradeRolled(number)
-            } else {
-                ViolationKind::WrongBlocker(number)
-            })
-        })?;
-        Ok(())
+        selection.check_overdue_trades()
     }
 }

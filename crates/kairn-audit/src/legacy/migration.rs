@@ -41,6 +41,7 @@ impl Auditor {
             self.insert_trade(BookTrade {
                 is_unmatched: pending.unmatched.contains_key(&number),
                 records,
+                age: Some(number.batch_id()),
                 ..BookTrade::new(earlier.trade, earlier.submitter, identity)
             });
         }

@@ -1,10 +1,13 @@
 //! Under rules 6, the checks of calls, statements and the selection can fail.
 
-use kairn_audit::ViolationKind::{self, *};
+use kairn_audit::{
+    AuditReport, Auditor, Violation,
+    ViolationKind::{self, *},
+};
 use kairn_protocol::{RollReason::*, Statement, *};
 
 use crate::{
-    history::{Chunk, audit_last_edit},
+    history::{Chunk, audit_chunks, audit_last_edit},
     network::{BOND, BUYER, FIRST_TRADE, Network, SELLER, build_purchase},
     rules_6::*,
 };
@@ -219,6 +222,69 @@ fn detects_a_waiting_trade_that_a_later_cover_could_pay_for() {
         chunk.get_report_mut().exclusions[0].shortfall = 50;
     });
     assert_eq!(kind, CoveredTradeRolled(SMALL_TRADE));
+}
+
+#[test]
+fn covered_trade_may_roll_only_in_a_close_that_is_reported_as_unfinished() {
+    let mut network = build_purchases(5);
+    network.run_batch();
+    let mut chunks = network.get_settled_chunks().to_vec();
+    let chunk = chunks.last_mut().unwrap();
+    let [original, replacement] = [5, 10].map(|amount| build_increase(AssetId::CASH, amount));
+    replace_command(chunk, &network, &original, &replacement);
+    chunk.get_report_mut().exclusions[0].shortfall = 50;
+    chunk.get_call_mut(0).standing_cash_headroom = 10;
+    let mut audit = |is_unfinished| {
+        chunks.last_mut().unwrap().get_report_mut().is_unfinished = is_unfinished;
+        audit_chunks(Auditor::new(&network.genesis), &chunks)
+    };
+    assert_eq!(audit(false).unwrap_err().kind, CoveredTradeRolled(SMALL_TRADE));
+    assert_eq!(audit(true).unwrap().summary.unfinished_close_count, 1);
+}
+
+/// A purchase waits for `wait_count` batches, and an equal one follows. `command` then
+/// provides the cover for one of them. Returns the audit of a close that settles the newer one.
+fn audit_newer_trade_first(
+    mut network: Network,
+    (signer, command): (Principal, Command),
+    wait_count: u64,
+) -> Result<AuditReport, Violation> {
+    network.submit_row(BUYER, "older", PURCHASE);
+    (0..wait_count).for_each(|_| network.run_batch());
+    network.submit_row(BUYER, "newer", PURCHASE);
+    network.execute(signer, &command);
+    network.run_batch();
+    let newer = TradeNumber::new(BatchId(1 + wait_count), 0);
+    let mut chunks = network.get_settled_chunks().to_vec();
+    chunks.last_mut().unwrap().certify_edit(|statements, _| {
+        for statement in &mut statements[..2] {
+            assert!(statement.retried.contains(FIRST_TRADE), "the ledger settles the older trade");
+            (statement.retried, statement.rolled) = Default::default();
+            statement.extension.backlog.add_trade(newer, -1);
+            statement.extension.backlog.add_trade(FIRST_TRADE, 1);
+        }
+    });
+    audit_chunks(Auditor::new(&network.genesis), &chunks)
+}
+
+#[test]
+fn detects_a_delivery_that_settles_in_place_of_an_older_one() {
+    let mut network = Network::with_genesis(6, 3, 4, 100, Parameters::default());
+    network.execute(BUYER, &build_increase(AssetId::CASH, 100));
+    network.execute(SELLER, &build_increase(BOND, 1));
+    let result = audit_newer_trade_first(network, (SELLER, build_increase(BOND, 4)), 1);
+    let newer = TradeNumber::new(BatchId(2), 0);
+    assert_eq!(result.unwrap_err().kind, OlderDeliveryRolled { older: FIRST_TRADE, newer });
+}
+
+#[test]
+fn detects_a_purchase_that_takes_the_cash_of_an_overdue_one() {
+    let audit = |wait_count| {
+        let increase = (BUYER, build_increase(AssetId::CASH, 49));
+        audit_newer_trade_first(build_network(6, 1), increase, wait_count)
+    };
+    assert_eq!(audit(5).unwrap().summary.settled, 1);
+    assert_eq!(audit(6).unwrap_err().kind, OverdueTradeRolled(FIRST_TRADE));
 }
 
 #[test]

@@ -15,15 +15,18 @@ pub struct MemberBooks {
     genesis: Genesis,
     /// Any further member authorises without limit.
     workload_member_count: usize,
+    /// If not, the books get no events.
+    is_enabled: bool,
 }
 
 impl MemberBooks {
-    pub fn new(genesis: &Genesis, workload_member_count: usize) -> Self {
+    pub fn new(genesis: &Genesis, workload_member_count: usize, is_enabled: bool) -> Self {
         let mut books = Self {
             books: Vec::new(),
             log_index: 0,
             genesis: genesis.clone(),
             workload_member_count,
+            is_enabled,
         };
         (0..workload_member_count).for_each(|_| _ = books.add_member());
         books
@@ -37,7 +40,11 @@ impl MemberBooks {
 
     pub fn append_events(&mut self, events: &EventBuffer) {
         self.log_index += 1;
-        for (stream, event) in events.iter().filter(|(stream, _)| *stream != StreamId::NETWORK) {
+        for (stream, event) in events
+            .iter()
+            .take_while(|_| self.is_enabled)
+            .filter(|(stream, _)| *stream != StreamId::NETWORK)
+        {
             let frame = EventFrame { log_index: self.log_index, event };
             encode_into(&frame, &mut self.books[stream.to_index() - 1].1);
         }
@@ -55,21 +62,25 @@ impl MemberBooks {
         duration
     }
 
-    /// Answers each member's open funding call by the workload's policy.
-    pub fn build_authorisations(&self, workload: &Workload) -> Vec<(Principal, Command)> {
-        let authorisations =
-            (0..).map(MemberId).zip(&self.books).filter_map(|(member, (books, _))| {
-                let state = books.list_calls().pop()?;
-                let (mut cash_cap, mut delivery_caps) = (limits::MAX_AMOUNT, Vec::new());
-                if member.to_index() < self.workload_member_count {
-                    let decision = workload.decide_funding(member, &state.call)?;
-                    (cash_cap, delivery_caps) = (decision.cash_cap, decision.delivery_caps);
-                }
-                let (batch_id, call_digest) = (state.call.batch_id, state.call_digest);
-                let authorisation =
-                    BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
-                Some((Principal::Member(member), Command::AuthoriseBatch(authorisation)))
-            });
+    /// Answers each funding call among `events` by the workload's policy.
+    pub fn build_authorisations(
+        &self,
+        workload: &Workload,
+        events: &EventBuffer,
+    ) -> Vec<(Principal, Command)> {
+        let authorisations = events.iter().filter_map(|(stream, event)| {
+            let Ok(Event::FundingCalled(call)) = decode(event) else { return None };
+            let member = MemberId(stream.to_index() as u16 - 1);
+            let (mut cash_cap, mut delivery_caps) = (limits::MAX_AMOUNT, Vec::new());
+            if member.to_index() < self.workload_member_count {
+                let decision = workload.decide_funding(member, &call)?;
+                (cash_cap, delivery_caps) = (decision.cash_cap, decision.delivery_caps);
+            }
+            let (batch_id, call_digest) = (call.batch_id, call.compute_digest(member));
+            let authorisation =
+                BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
+            Some((Principal::Member(member), Command::AuthoriseBatch(authorisation)))
+        });
         authorisations.collect()
     }
 }

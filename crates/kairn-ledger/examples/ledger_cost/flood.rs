@@ -52,7 +52,7 @@ pub fn submit_flood(stages: &mut Stages, workload: &Workload, arguments: &FloodA
         let rows = trades.by_ref().take(limits::MAX_GROUP_TRADES);
         let rows: Vec<_> = rows.map(|(index, terms)| (format!("{index:036}"), terms)).collect();
         let rows = rows.iter().map(|(trade_id, terms)| (trade_id.as_bytes(), *terms));
-        let command = Command::SubmitTrades(TradeGroup::pack(TradeDate(0), rows));
+        let command = stages.build_group(rows);
         stages.execute(&[(Principal::Member(submitter), command)]);
     }
 }

@@ -7,6 +7,7 @@ mod books;
 mod flood;
 
 use std::{
+    collections::HashMap,
     io::sink,
     time::{Duration, Instant},
 };
@@ -14,7 +15,7 @@ use std::{
 use clap::Parser;
 use kairn_ledger::*;
 use kairn_protocol::*;
-use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
+use kairn_testkit::{DEALER, Workload, WorkloadKind, WorkloadSpec};
 
 use crate::{books::MemberBooks, flood::FloodArguments};
 
@@ -34,7 +35,7 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 4)]
     batches: u64,
-    /// The number of batches, from the second, in which a defaulting dealer does not fund.
+    /// The number of batches, from the second, in which the dealer does not fund.
     #[arg(long)]
     outage_batches: Option<u64>,
     #[arg(long, default_value_t = 320)]
@@ -52,6 +53,9 @@ struct Arguments {
     /// Does no work ahead of `Freeze` and `CloseFunding`, as in a replay.
     #[arg(long)]
     no_preparation: bool,
+    /// Runs no member's books.
+    #[arg(long)]
+    no_books: bool,
     /// Holds one new trade in each batch.
     #[arg(long)]
     hold_one: bool,
@@ -99,7 +103,8 @@ struct Stages {
     events: EventBuffer,
     times: StageTimes,
     books: MemberBooks,
-    last_sequence: u64,
+    /// By signer, and by whether it is a stream of trades.
+    next_sequences: HashMap<(Principal, bool), u64>,
     /// Chains the events of the control entries, to compare runs.
     events_digest: Digest,
 }
@@ -107,9 +112,12 @@ struct Stages {
 impl Stages {
     fn apply(&mut self, entry: Entry) -> Option<Progress> {
         let Self { admission, settlement, events, times, .. } = self;
-        let prepared = measure(&mut times.prepare, || {
+        let mut prepared = measure(&mut times.prepare, || {
             prepare_entry(entry, admission.directory(), SignatureCheck::Skip)
         });
+        if admission.find_awaited_close(&prepared).is_some() {
+            prepared.set_final_totals(settlement.get_final_totals().expect("the batch has closed"));
+        }
         // A workload has no repeated trade ids.
         let matches = vec![None; prepared.lookups().len()];
         let find_records = |_: &_| Err("a trade id is repeated");
@@ -138,28 +146,51 @@ impl Stages {
 
     fn execute(&mut self, commands: &[(Principal, Command)]) {
         for commands in commands.chunks(COMMANDS_PER_ENTRY) {
-            let commands = commands.iter().map(|(signer, command)| {
-                self.last_sequence += 1;
-                // The books verify the signatures of all other commands.
-                if matches!(signer, Principal::Member(_))
-                    && !matches!(command, Command::SubmitTrades(_))
-                {
-                    let (network_id, key) =
-                        (self.admission.directory().network_id(), derive_key(*signer));
-                    return SignedCommand::sign(
-                        network_id,
-                        *signer,
-                        self.last_sequence,
-                        command,
-                        &key,
-                    );
-                }
-                let (payload, signature) = (encode(command).into(), Signature([0; 64]));
-                SignedCommand { signer: *signer, sequence: self.last_sequence, payload, signature }
-            });
+            let commands = commands.iter().map(|(signer, it)| self.sign_command(*signer, it));
             let entry = Entry::Commands(commands.collect());
             self.apply(entry);
         }
+    }
+
+    fn has_ordered_streams(&self) -> bool {
+        self.admission.get_active_rules().has(Capability::OrderedStreams)
+    }
+
+    fn sign_command(&mut self, signer: Principal, command: &Command) -> SignedCommand {
+        let first_sequence = match (signer, command) {
+            (Principal::Member(member), Command::SubmitRows(_)) => {
+                self.admission.get_stream_sequence(member, CommandStream::Trades)
+            }
+            _ => None,
+        };
+        let next_sequence = self.next_sequences.entry((signer, first_sequence.is_some()));
+        let next_sequence = next_sequence.or_insert(first_sequence.unwrap_or(1));
+        let sequence = std::mem::replace(next_sequence, *next_sequence + 1);
+        let payload = match self.has_ordered_streams() {
+            true => SignedCommand::encode_tagged_payload(command, &CommandFields::default()),
+            false => encode(command).into(),
+        };
+        // The books verify the signatures of all other commands.
+        if !matches!(signer, Principal::Member(_))
+            || matches!(command, Command::SubmitTrades(_) | Command::SubmitRows(_))
+        {
+            return SignedCommand { signer, sequence, payload, signature: Signature([0; 64]) };
+        }
+        let network_id = self.admission.directory().network_id();
+        SignedCommand::sign_payload(network_id, signer, sequence, payload, &derive_key(signer))
+    }
+
+    fn build_group<'a>(
+        &self,
+        trades: impl Iterator<Item = (&'a [u8], TradeTerms)> + Clone,
+    ) -> Command {
+        if !self.has_ordered_streams() {
+            return Command::SubmitTrades(TradeGroup::pack(TradeDate(0), trades));
+        }
+        let rows = Vec::from_iter(trades.map(|(trade_id, terms)| {
+            Row::Terms(TermsRow::new(TradeId::new(trade_id).unwrap(), terms, RequestVersion(1)))
+        }));
+        Command::SubmitRows(RowGroup::pack(TradeDate(0), 0, rows.iter()))
     }
 
     /// Returns the milliseconds that a control entry takes in both stages, until its events are
@@ -197,7 +228,8 @@ fn provision_stages(
     arguments: &Arguments,
     options: SettlementOptions,
 ) -> Stages {
-    let scenario = workload.build_scenario();
+    let mut scenario = workload.build_scenario();
+    scenario.settings.agreements = AgreementMode::Trusted;
     let get_key = |principal| derive_key(principal).public_key();
     let genesis = Genesis {
         currency: scenario.settings.currency.clone(),
@@ -237,8 +269,8 @@ fn provision_stages(
         settlement: Settlement::new(&genesis, options),
         events: EventBuffer::default(),
         times: StageTimes::default(),
-        last_sequence: 0,
-        books: MemberBooks::new(&genesis, scenario.members.len()),
+        next_sequences: HashMap::new(),
+        books: MemberBooks::new(&genesis, scenario.members.len(), !arguments.no_books),
         events_digest: Digest::ZERO,
     };
     stages.execute(&commands.collect::<Vec<_>>());
@@ -257,7 +289,13 @@ fn deposit_every_instrument(stages: &mut Stages, member: MemberId) {
     }
 }
 
-fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_prepared: bool) {
+fn finish_batch(
+    stages: &mut Stages,
+    workload: &Workload,
+    batch_id: BatchId,
+    arguments: &Arguments,
+) {
+    let is_prepared = !arguments.no_preparation;
     let trade_count = f64::from(stages.admission.collecting_trade_count().max(1));
     let StageTimes { prepare, admission, settlement, freeze_preparation, .. } =
         std::mem::take(&mut stages.times);
@@ -271,9 +309,14 @@ fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_
         [freeze_preparation, close_preparation].map(|time| time.as_secs_f64() * 1e3);
     let mut byte_count = stages.events.count_bytes();
     let books_call_ms = stages.books.read_events().as_secs_f64() * 1e3;
-    stages.execute(&stages.books.build_authorisations(workload));
+    let mut authorisations = stages.books.build_authorisations(workload, &stages.events);
+    if arguments.outage_batches.is_some_and(|count| (2..2 + count).contains(&batch_id.0)) {
+        authorisations.retain(|(signer, _)| *signer != Principal::Member(DEALER));
+    }
+    stages.execute(&authorisations);
     let readiness_ms = stages.times.readiness.as_secs_f64() * 1e3;
     let (close_ms, _) = stages.time_entry(Entry::CloseFunding { batch_id });
+    let after_ms = std::mem::take(&mut stages.times.deferred).as_secs_f64() * 1e3;
     let entry = stages.build_settle_entry();
     byte_count += encode(&entry).len();
     let (settle_ms, Progress::Settled { report, .. }) = stages.time_entry(entry) else {
@@ -290,7 +333,7 @@ fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_
     println!(
         "{batch_id:>5} {trade_count:>9} {settled_count:>9} {backlog_count:>9} {tried_count:>8} {kilobytes:>6} | \
          {prepare:>7.0} {admission:>6.0} {collect:>7.0} | {ahead_ms:>7.1} {freeze_ms:>7.1} {funding_ms:>7.1} \
-         {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1} {apply_ms:>7.1} | {books_ns:>8.0} \
+         {readiness_ms:>6.1} {close_ms:>7.1} {after_ms:>7.1} {settle_ms:>7.1} {apply_ms:>7.1} | {books_ns:>8.0} \
          {books_call_ms:>7.1} {books_settle_ms:>9.1} | {excluded_count:>8} \
          {readmission_trade_visits:>9} {readmission_ms:>7.1} | {settled_value}"
     );
@@ -324,7 +367,9 @@ fn run_benchmark(arguments: &Arguments) {
         rate: arguments.rate,
         batch_count: arguments.batches,
         member_count: arguments.members,
-        outage_batches: arguments.outage_batches,
+        outage_batches: arguments
+            .outage_batches
+            .filter(|_| arguments.workload == WorkloadKind::DealerDefault),
         seed: arguments.seed,
         ..WorkloadSpec::new(arguments.workload)
     };
@@ -345,16 +390,21 @@ fn run_benchmark(arguments: &Arguments) {
     }
     flood::submit_flood(&mut stages, &workload, &arguments.flood);
     stages.times = StageTimes::default();
-    let mut sources: Vec<_> =
-        members.map(|member| (member, workload.generate_trades(member).peekable())).collect();
+    // Each trade is submitted once, under a trusted agreement.
+    let generate_trades = |member| {
+        let (workload, batch_ids) = (&workload, (1..=arguments.batches).map(BatchId));
+        batch_ids.flat_map(move |batch_id| workload.generate_batch_trades(member, batch_id))
+    };
+    let mut sources: Vec<_> = members.map(|it| (it, generate_trades(it).peekable())).collect();
+    let mut deposits = workload.generate_deposits().peekable();
 
     println!(
-        "{:51} | ns a trade{:12} | ms a batch{:44} | books of all members{:6} | readmission",
+        "{:51} | ns a trade{:12} | ms a batch{:52} | books of all members{:6} | readmission",
         "", "", "", ""
     );
     println!(
         "batch    trades   settled   backlog    tried     kB | prepare  admit collect |   ahead  freeze funding  \
-         ready   close  settle   apply | ns/trade call_ms settle_ms | excluded    visits      ms | settled value"
+         ready   close   after  settle   apply | ns/trade call_ms settle_ms | excluded    visits      ms | settled value"
     );
     for time_us in (1..=arguments.batches * interval_us / GROUP_INTERVAL_US)
         .map(|tick| tick * GROUP_INTERVAL_US)
@@ -365,23 +415,30 @@ fn run_benchmark(arguments: &Arguments) {
                 std::iter::from_fn(|| source.next_if(|trade| trade.time_us < time_us)).collect();
             groups.extend(due.chunks(limits::MAX_GROUP_TRADES).map(|trades| {
                 let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-                (
-                    Principal::Member(*member),
-                    Command::SubmitTrades(TradeGroup::pack(TradeDate(0), rows)),
-                )
+                (Principal::Member(*member), stages.build_group(rows))
             }));
         }
         stages.execute(&groups);
+        while let Some(due) = deposits.next_if(|it| it.time_us < time_us) {
+            stages.execute(&kairn_scenario::build_deposit_commands(&due.deposits));
+        }
         let is_prepared = !arguments.no_preparation;
         if arguments.hold_one
             && time_us % interval_us == GROUP_INTERVAL_US
             && let Some((signer, _)) = groups.first()
         {
             let trade = TradeNumber::new(stages.admission.pipeline().collecting_batch(), 0);
-            stages.execute(&[(*signer, Command::Hold { trade })]);
+            let command = match stages.has_ordered_streams() {
+                true => Command::InstructTrades(vec![(
+                    TradeReference::Number(trade),
+                    TradeInstruction::Hold,
+                )]),
+                false => Command::Hold { trade },
+            };
+            stages.execute(&[(*signer, command)]);
         }
         if time_us.is_multiple_of(interval_us) {
-            finish_batch(&mut stages, &workload, BatchId(time_us / interval_us), is_prepared);
+            finish_batch(&mut stages, &workload, BatchId(time_us / interval_us), arguments);
         } else if is_prepared {
             let Stages { admission, settlement, times, .. } = &mut stages;
             measure(&mut times.freeze_preparation, || {
@@ -390,12 +447,7 @@ fn run_benchmark(arguments: &Arguments) {
         }
     }
     for batch in 1..=arguments.idle_batches {
-        finish_batch(
-            &mut stages,
-            &workload,
-            BatchId(arguments.batches + batch),
-            !arguments.no_preparation,
-        );
+        finish_batch(&mut stages, &workload, BatchId(arguments.batches + batch), arguments);
     }
     println!("digest of the control entries' events: {}", stages.events_digest);
     time_snapshot(&stages);

@@ -113,10 +113,7 @@ impl Settlement {
     /// Does one step of the next `CloseFunding`, and returns whether there was one to do. It
     /// affects speed, never a result.
     pub fn prepare_close(&mut self) -> bool {
-        match &mut self.0 {
-            ByRules::Legacy(state) => state.prepare_close(),
-            ByRules::Current(_) => false,
-        }
+        dispatch!(&mut self.0, state => state.prepare_close())
     }
 
     /// Like [`Self::prepare_close`], for the next `Freeze`. `directory` may be out of date.

@@ -12,6 +12,8 @@ use kairn_protocol::{AssetId, BatchId, MemberId, Trade, limits::MAX_AMOUNT};
 use kairn_testkit::{DEALER, Workload, WorkloadKind, WorkloadSpec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const INTERVAL_MS: u64 = 1000;
+
 #[derive(Args, Clone, Copy)]
 pub struct Market {
     #[arg(long, default_value_t = 400_000)]
@@ -23,17 +25,21 @@ pub struct Market {
 }
 
 impl Market {
-    /// Returns the trades of one batch, after `retried_count` of the dealer's from earlier batches.
-    pub fn generate_trades(self, seed: u64, retried_count: usize) -> Result<Vec<Trade>> {
-        let workload = Workload::new(WorkloadSpec {
+    fn build_workload(self, kind: WorkloadKind, seed: u64) -> Result<Workload> {
+        Workload::new(WorkloadSpec {
             seed,
             rate: self.trades,
-            batch_interval_ms: 1000,
-            batch_count: 1000,
+            batch_interval_ms: INTERVAL_MS,
+            batch_count: if kind == WorkloadKind::Peak { 1000 } else { 2 },
             member_count: self.members,
             instrument_count: self.instruments,
-            ..WorkloadSpec::new(WorkloadKind::Peak)
-        })?;
+            ..WorkloadSpec::new(kind)
+        })
+    }
+
+    /// Returns the trades of one batch, after `retried_count` of the dealer's from earlier batches.
+    pub fn generate_trades(self, seed: u64, retried_count: usize) -> Result<Vec<Trade>> {
+        let workload = self.build_workload(WorkloadKind::Peak, seed)?;
         let earlier_trades = (1..1000).flat_map(|id| workload.generate_batch(BatchId(id)));
         let retried = earlier_trades.filter(|trade| [trade.buyer, trade.seller].contains(&DEALER));
         let mut trades: Vec<Trade> = retried.take(retried_count).collect();
@@ -59,6 +65,10 @@ pub enum Case {
     /// The dealer is a net buyer, and has no cash.
     DealerNoCash,
     DealerNoCashTight,
+    /// The first batch of the workload `gridlock`: cash is 0.5% of purchases, and 3% of deliveries are short.
+    Gridlock,
+    /// The same, with ample securities.
+    CashGridlock,
 }
 
 impl Case {
@@ -98,7 +108,10 @@ pub struct Problem {
 }
 
 impl Problem {
-    pub fn new(case: Case, market: Market, seed: u64, mut trades: Vec<Trade>) -> Self {
+    pub fn new(case: Case, market: Market, seed: u64, mut trades: Vec<Trade>) -> Result<Self> {
+        if matches!(case, Case::Gridlock | Case::CashGridlock) {
+            return Self::generate_gridlock(case, market, seed);
+        }
         let has_no_cash = matches!(case, Case::DealerNoCash | Case::DealerNoCashTight);
         if has_no_cash {
             // A fifth of its sales become purchases, so it buys in 60% of its trades.
@@ -135,7 +148,24 @@ impl Problem {
             cover[DEALER.to_index()].fill(0);
             statuses[DEALER.to_index()] = MemberStatus::Unauthorised;
         }
-        Self { batch, cover: CoverTable(cover), statuses }
+        Ok(Self { batch, cover: CoverTable(cover), statuses })
+    }
+
+    fn generate_gridlock(case: Case, market: Market, seed: u64) -> Result<Self> {
+        let workload = market.build_workload(WorkloadKind::Gridlock, seed)?;
+        let trades = workload.generate_batch(BatchId::FIRST);
+        let mut cover = vec![vec![0; market.instruments + 1]; market.members];
+        let due = workload.generate_deposits().take_while(|it| it.time_us < INTERVAL_MS * 1000);
+        let opening_balances = workload.build_scenario().opening_balances;
+        for deposit in opening_balances.into_iter().chain(due.flat_map(|it| it.deposits)) {
+            cover[deposit.member.to_index()][deposit.asset.to_index()] += deposit.amount;
+        }
+        for trade in trades.iter().filter(|_| case == Case::CashGridlock) {
+            cover[trade.seller.to_index()][trade.instrument.to_index()] += trade.quantity;
+        }
+        let batch = compute_positions(trades, market.members, Parallelism::CurrentPool);
+        let statuses = vec![MemberStatus::Active; market.members];
+        Ok(Self { batch, cover: CoverTable(cover), statuses })
     }
 
     pub fn get_funding(&self, readmission: Readmission) -> Funding<'_, CoverTable> {

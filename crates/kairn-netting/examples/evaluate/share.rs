@@ -43,19 +43,19 @@ const ALGORITHMS: [(&str, Readmission); 3] = [
 pub fn print_shares(options: &Options) -> Result<()> {
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
     let names =
-        ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name)).chain(["rules_4", "rules_6"]);
+        ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name)).chain(["rules_5", "rules_6"]);
     let columns = Vec::from_iter(names.map(|name| format!("{name}_value,{name}_count")));
     println!("problem,{}", columns.join(","));
     for &seed in &options.seeds {
         let trades = options.market.generate_trades(seed, 0)?;
         for &case in cases {
             let name = format!("{}-{seed}", case.get_name());
-            let problem = Problem::new(case, options.market, seed, trades.clone());
+            let problem = Problem::new(case, options.market, seed, trades.clone())?;
             let mut row = vec![name.clone(), measure_share(&problem, &settle_gross(&problem))?];
             for (_, algorithm) in ALGORITHMS {
                 row.push(measure_share(&problem, &settle_net(&problem, algorithm))?);
             }
-            row.push(measure_share(&problem, &settle_by_rules_4(&problem))?);
+            row.push(measure_share(&problem, &settle_by_rules_5(&problem))?);
             row.push(measure_share(&problem, &settle_by_rules_6(&problem))?);
             println!("{}", row.join(","));
             if let Some(directory) = &options.export_directory {
@@ -74,7 +74,7 @@ fn settle_net(problem: &Problem, algorithm: Readmission) -> Vec<bool> {
 }
 
 /// Like [`settle_net`] with the default algorithm, followed by the completion step of rules 4 and 5.
-fn settle_by_rules_4(problem: &Problem) -> Vec<bool> {
+fn settle_by_rules_5(problem: &Problem) -> Vec<bool> {
     let funding = problem.get_funding(Readmission::default());
     let result = resolve_carrying_batch(
         &problem.batch,
@@ -159,7 +159,7 @@ fn measure_share(problem: &Problem, is_settled: &[bool]) -> Result<String> {
         count += 1.0 / trades.len() as f64;
     }
     ensure!(balances.0.iter().flatten().all(|balance| balance >> 63 == 0), "a debit is uncovered");
-    Ok(format!("{:.2},{:.2}", 100.0 * value, 100.0 * count))
+    Ok(format!("{:.3},{:.3}", 100.0 * value, 100.0 * count))
 }
 
 fn export_problem(problem: &Problem, directory: &Path) -> Result<()> {

@@ -43,7 +43,7 @@ pub fn print_timings(options: &Options) -> Result<()> {
         COLUMNS.join(",")
     );
     for &case in cases {
-        let problem = Problem::new(case, options.market, 1, trades.clone());
+        let problem = Problem::new(case, options.market, 1, trades.clone())?;
         let funding = problem.get_funding(Readmission::default());
         let expected = resolve_batch(&problem.batch, &funding, Parallelism::CurrentPool, |_| ());
         let mut samples = Vec::new();

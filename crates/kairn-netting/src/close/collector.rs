@@ -58,7 +58,7 @@ impl Collector {
 
     /// Moves all trades of `other` here. It copies only the smaller of the two, shard by shard.
     pub fn append(&mut self, other: Self) {
-        self.edges.append(&other.edges);
+        self.edges.add_edges(&other.edges, 1);
         for (shard, mut other) in self.shards.iter_mut().zip(other.shards) {
             if shard.records.len() < other.records.len() {
                 std::mem::swap(shard, &mut other);

@@ -1,13 +1,13 @@
 //! The outcome of a close's search, from which another replica can rebuild the close.
 
-use kairn_protocol::{AssetId, BatchId, Exclusion, MemberId, TradeNumber};
+use kairn_protocol::{AssetId, BatchId, Exclusion, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Backlog, Blocker, Close, FrozenBatch, Funding, SHARD_COUNT, backlog::SweepCursor,
-    frozen::SlotKey, result::build_close, selection::ShardState,
+    Backlog, Blocker, Close, FrozenBatch, SHARD_COUNT, backlog::SweepCursor, frozen::SlotKey,
+    result::build_close, selection::ShardState,
 };
-use crate::Parallelism;
+use crate::{Cover, Parallelism};
 
 /// Everything that the search decided. Its size follows the changes. It sets the state of the
 /// backlog, so the digest that replicas sign must cover it.
@@ -43,8 +43,8 @@ pub struct Work {
 pub(super) struct ShardDecision {
     /// The frozen items that roll, in ascending order.
     pub rolled: Vec<(u32, Blocker)>,
-    /// The waiting trades that settle or have another blocker, in ascending order.
-    pub waiting: Vec<(TradeNumber, Option<Blocker>)>,
+    /// The waiting trades that settle or have another blocker, by ascending index in the store.
+    pub waiting: Vec<(u32, Option<Blocker>)>,
     /// The positions that the search did not finish, in ascending order.
     pub unfinished: Vec<SlotKey>,
 }
@@ -57,6 +57,8 @@ pub enum InvalidDecision {
     Trades(usize),
     #[error("the decision debits member {member} by more than its cover of asset {asset}")]
     Uncovered { member: MemberId, asset: AssetId },
+    #[error("the decision credits more of asset {0} than all covers sum to")]
+    ExcessCredit(AssetId),
 }
 
 /// Returns the close that [`super::close_batch`] returned on the replica that made `decision`,
@@ -65,7 +67,7 @@ pub enum InvalidDecision {
 pub fn adopt_decision(
     batch: &FrozenBatch,
     backlog: &Backlog,
-    funding: &Funding,
+    cover: &dyn Cover,
     decision: Decision,
     parallelism: Parallelism,
 ) -> Result<Close, InvalidDecision> {
@@ -77,10 +79,32 @@ pub fn adopt_decision(
     }
     let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
     let shards = parallelism.map(decision.shards.iter().enumerate(), |(index, decision)| {
-        let (mut shard, _) = ShardState::new(index, batch, backlog, funding.cover);
+        let (mut shard, _) = ShardState::new(index, batch, backlog, cover);
         shard.follow_decision(decision).ok_or(InvalidDecision::Trades(index))?;
         Ok(shard)
     });
     let shards = shards.into_iter().collect::<Result<_, _>>()?;
-    build_close((batch, backlog, funding), shards, decision, None, parallelism)
+    build_close((batch, backlog, cover), shards, decision, None, parallelism)
+}
+
+/// Returns the result of [`super::close_batch`] if no trade waits and `cover` suffices for every net
+/// debit of `batch`. That result is the same for all such covers, so it can be computed ahead.
+pub fn close_covered_batch(
+    batch: &FrozenBatch,
+    backlog: &Backlog,
+    cover: &dyn Cover,
+    parallelism: Parallelism,
+) -> Option<Close> {
+    if backlog.count_trades() > 0 {
+        return None;
+    }
+    let decision = Decision {
+        batch_id: batch.batch_id(),
+        exclusions: Vec::new(),
+        staying_out: Vec::new(),
+        work: Work::default(),
+        sweep_cursor: backlog.sweep_cursor,
+        shards: vec![ShardDecision::default(); SHARD_COUNT],
+    };
+    adopt_decision(batch, backlog, cover, decision, parallelism).ok()
 }

@@ -42,19 +42,17 @@ impl CashEdges {
         }
     }
 
-    pub fn append(&mut self, other: &Self) {
+    /// Adds the trades of `other` if `sign` is 1, and removes them if `sign` is -1.
+    pub fn add_edges(&mut self, other: &Self, sign: i32) {
         self.reserve_members(other.totals.len());
         for (pair, (net, count)) in other.nets.iter().zip(&other.trade_counts).enumerate() {
-            self.update_pair(
-                pair,
-                *net,
-                (*count).try_into().expect("a pair has below 2^31 trades"),
-            );
+            let count = i32::try_from(*count).expect("a pair has below 2^31 trades");
+            self.update_pair(pair, i128::from(sign) * net, sign * count);
         }
         for (totals, other) in self.totals.iter_mut().zip(&other.totals) {
-            totals.sales += other.sales;
-            totals.purchases += other.purchases;
-            totals.trade_count += other.trade_count;
+            totals.sales += i128::from(sign) * other.sales;
+            totals.purchases += i128::from(sign) * other.purchases;
+            totals.trade_count += i64::from(sign) * other.trade_count;
         }
     }
 

@@ -1,12 +1,12 @@
 //! A frozen batch: its new trades, sorted and netted shard by shard, with the indexes of a close.
 
-use std::ops::Range;
+use std::{ops::Range, sync::OnceLock};
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{AssetId, BatchId, MemberId, Position, Trade, TradeNumber};
 
 use super::{
-    ByMember, EligibleTrade,
+    Blocker, ByMember, EligibleTrade,
     edges::CashEdges,
     record::{Record, convert_to_age, get_book, get_instrument, get_order, get_shard},
 };
@@ -65,6 +65,8 @@ pub(super) struct FrozenShard {
     submitted_by_buyer: FixedBitSet,
     /// The items that first became eligible in an earlier batch.
     pub aged_items: Vec<u32>,
+    /// By item: the blocker with which it was moved from the backlog. It is empty if none was.
+    pub old_blockers: Vec<Option<Blocker>>,
     /// By slot, in ascending order.
     pub keys: Vec<SlotKey>,
     /// By slot, with the withdrawn trades.
@@ -80,7 +82,8 @@ pub(super) struct FrozenShard {
 }
 
 impl FrozenShard {
-    fn new(records: &[Record], max_age: u32, member_count: usize) -> Self {
+    /// `blockers` are those of the first records, which were moved from the backlog.
+    fn new(records: &[Record], blockers: &[Blocker], max_age: u32, member_count: usize) -> Self {
         let book_count = records.iter().map(|record| record.book() + 1).max().unwrap_or(0);
         let sellers = records.iter().map(|record| record.seller().to_index());
         let by_seller = Grouped::new(member_count, sellers.zip(0u32..));
@@ -98,7 +101,8 @@ impl FrozenShard {
                 .get_mut(book)
                 .chunk_by_mut(|left, right| get_seller(left) == get_seller(right))
             {
-                sales.sort_unstable_by_key(|index| {
+                // The sales are mostly in order already, which a stable sort detects.
+                sales.sort_by_key(|index| {
                     let record = &records[*index as usize];
                     get_order(record.age().min(max_age), record.number)
                 });
@@ -152,6 +156,12 @@ impl FrozenShard {
                 member_count,
                 indexed.map(|(item, index)| (item.buyer.to_index(), index)),
             ),
+            old_blockers: match blockers {
+                [] => Vec::new(),
+                _ => {
+                    by_book.values().iter().map(|it| blockers.get(*it as usize).copied()).collect()
+                }
+            },
             withdrawn: FixedBitSet::new(),
             submitted_by_buyer,
             items,
@@ -161,6 +171,24 @@ impl FrozenShard {
             sale_starts,
             slot_starts,
         }
+    }
+
+    /// Returns the number of pairs of slots that have a delivery between them.
+    fn count_legs(&self) -> u64 {
+        // By slot: the last slot that counted its leg with it.
+        let (mut last_slots, mut count) = (vec![u32::MAX; self.keys.len()], 0);
+        for slot in 0..self.keys.len() as u32 {
+            let sales = self.get_sales(slot).map(|index| &self.items[index as usize]);
+            let purchases = self.purchases_by_slot.get(slot as usize).iter();
+            for item in sales.chain(purchases.map(|index| &self.items[*index as usize])) {
+                let other = item.buyer_slot ^ item.seller_slot ^ slot;
+                if item.quantity > 0 {
+                    let is_new = std::mem::replace(&mut last_slots[other as usize], slot) != slot;
+                    count += u64::from(is_new);
+                }
+            }
+        }
+        count / 2
     }
 
     pub fn count_books(&self) -> usize {
@@ -203,6 +231,11 @@ impl FrozenShard {
         }
     }
 
+    #[inline]
+    pub fn get_record(&self, shard: usize, index: usize) -> Record {
+        Record::from_trade(&self.get_trade(shard, index))
+    }
+
     fn find_item(&self, trade: &Trade) -> Option<usize> {
         let slot = self.find_slot(SlotKey::new(get_book(trade.instrument), trade.seller))?;
         let Range { start, end } = self.get_sales(slot);
@@ -225,6 +258,11 @@ pub struct FrozenBatch {
     batch_id: BatchId,
     /// By member, with the withdrawn trades.
     cash_nets: Vec<i128>,
+    /// With the withdrawn trades.
+    pub(super) edge_count: u64,
+    leg_count: OnceLock<u64>,
+    /// The number of trades that were moved from the backlog.
+    pub(super) moved_count: u64,
     /// Without the withdrawn trades.
     pub(super) edges: CashEdges,
     pub(super) shards: Vec<FrozenShard>,
@@ -239,10 +277,37 @@ impl FrozenBatch {
         parallelism: Parallelism,
     ) -> Self {
         let max_age = convert_to_age(batch_id);
-        let shards = parallelism.map(records, |it| FrozenShard::new(&it, max_age, member_count));
+        let shards =
+            parallelism.map(records, |it| FrozenShard::new(&it, &[], max_age, member_count));
         let totals = iter_members(member_count).map(|member| edges.get_totals(member));
         let cash_nets = totals.map(|totals| totals.sales - totals.purchases).collect();
-        Self { batch_id, cash_nets, edges, shards }
+        let (edge_count, leg_count) = (edges.edge_count(), OnceLock::new());
+        Self { batch_id, cash_nets, edge_count, leg_count, moved_count: 0, edges, shards }
+    }
+
+    /// Nets each shard again, without its withdrawn trades, and with the trades and blockers that
+    /// `extract_trades` returns for its index and its item of `sources`. The caller updates `edges`.
+    pub(super) fn add_waiting_trades<T: Send>(
+        &mut self,
+        sources: impl Iterator<Item = T>,
+        parallelism: Parallelism,
+        extract_trades: impl Fn(usize, T) -> (Vec<Record>, Vec<Blocker>) + Send + Sync,
+    ) {
+        assert_eq!(self.moved_count, 0, "trades move into batch {} only once", self.batch_id);
+        self.count_legs(parallelism);
+        let (max_age, member_count) = (convert_to_age(self.batch_id), self.member_count());
+        let inputs = self.shards.iter_mut().enumerate().zip(sources);
+        let counts = parallelism.map(inputs, |((index, shard), source)| {
+            let (mut records, blockers) = extract_trades(index, source);
+            if !records.is_empty() {
+                let items = (0..shard.items.len()).filter(|item| !shard.withdrawn.contains(*item));
+                records.reserve_exact(shard.items.len());
+                records.extend(items.map(|item| shard.get_record(index, item)));
+                *shard = FrozenShard::new(&records, &blockers, max_age, member_count);
+            }
+            blockers.len() as u64
+        });
+        self.moved_count = counts.iter().sum();
     }
 
     pub fn batch_id(&self) -> BatchId {
@@ -256,6 +321,22 @@ impl FrozenBatch {
     /// Returns the number of trades that were not withdrawn.
     pub fn count_trades(&self) -> usize {
         self.edges.count_trades()
+    }
+
+    /// Returns the number of combinations of a pair of members and an instrument, with the withdrawn
+    /// trades. The first call reads every trade, so make it off the path to the signature.
+    pub fn count_legs(&self, parallelism: Parallelism) -> u64 {
+        let parallelism = parallelism.limit_to(self.count_trades());
+        // The pool may run another job on this thread, so the count must not hold the cell's lock.
+        let count = self.leg_count.get().copied().unwrap_or_else(|| {
+            parallelism.map(&self.shards, FrozenShard::count_legs).into_iter().sum()
+        });
+        *self.leg_count.get_or_init(|| count)
+    }
+
+    /// Returns whether [`Self::count_legs`] returns at once.
+    pub fn has_leg_count(&self) -> bool {
+        self.leg_count.get().is_some()
     }
 
     /// Returns the frozen cash position of `member`.

@@ -43,7 +43,7 @@ pub use backlog::{
 pub use by_member::ByMember;
 pub use calls::{CashCall, compute_cash_calls};
 pub use collector::Collector;
-pub use decision::{Decision, InvalidDecision, Work, adopt_decision};
+pub use decision::{Decision, InvalidDecision, Work, adopt_decision, close_covered_batch};
 use exclusion::ExclusionInput;
 pub use exclusion::MAX_EXCLUSION_ROUNDS;
 pub use frozen::FrozenBatch;
@@ -135,7 +135,7 @@ pub fn close_batch(
         shards: parallelism.map(&shards, ShardState::build_decision),
     };
     let close =
-        result::build_close((batch, backlog, funding), shards, decision, prepared, parallelism);
+        result::build_close((batch, backlog, cover), shards, decision, prepared, parallelism);
     let close = close.unwrap_or_else(|error| panic!("the selection is infeasible: {error}"));
     on_step(Step::Transfers);
     Close { caches: exclusion.caches, ..close }

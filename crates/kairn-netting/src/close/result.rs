@@ -1,18 +1,18 @@
 //! The result of a close, built once from the decision.
 
-use std::sync::Arc;
+use std::{hint::select_unpredictable, sync::Arc};
 
-use kairn_protocol::{AssetId, BatchCounts, MemberId, TradeNumber};
+use kairn_protocol::{AssetId, BatchCounts, MemberId, Trade, TradeNumber};
 
 use super::{
-    Backlog, BacklogSummary, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch, Funding,
+    Backlog, BacklogSummary, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch,
     InvalidDecision, Net, Transfers,
     decision::ShardDecision,
     exclusion::CacheUpdates,
     frozen::{Item, iter_members},
     selection::ShardState,
 };
-use crate::{Parallelism, cover::get_capped_cover};
+use crate::{Cover, Parallelism, cover::get_capped_cover};
 
 /// A new trade that rolled, a waiting trade that settled, or a waiting trade with another blocker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,13 @@ pub struct TradeChange {
     pub seller: MemberId,
 }
 
+impl TradeChange {
+    #[inline]
+    fn new(item: &Item, old_blocker: Option<Blocker>, blocker: Option<Blocker>) -> Self {
+        Self { number: item.number, blocker, old_blocker, buyer: item.buyer, seller: item.seller }
+    }
+}
+
 /// One shard's part of every member's statement.
 #[derive(Debug)]
 pub struct ClosedShard {
@@ -34,6 +41,8 @@ pub struct ClosedShard {
     pub is_reused: bool,
     /// Each change is listed for both parties, in ascending order of number.
     pub trade_changes: ByMember<TradeChange>,
+    /// In ascending order of number.
+    pub all_changes: Vec<TradeChange>,
 }
 
 /// The outcome of a batch. Every debit in it is covered, and each asset's transfers sum to zero.
@@ -45,13 +54,37 @@ pub struct Close {
     pub shards: Vec<ClosedShard>,
     /// By member: its waiting trades after this batch.
     pub summaries: Vec<BacklogSummary>,
-    /// It counts new and waiting trades, and no withdrawn ones. `edge_count` is that of the new
-    /// trades. `leg_count` and `cancelled_count` are 0.
+    /// It counts new and waiting trades, and no withdrawn ones. `edge_count` is that of the frozen
+    /// trades. The caller sets `cancelled_count`, and `leg_count` from [`FrozenBatch::count_legs`].
     pub counts: BatchCounts,
     pub(super) caches: CacheUpdates,
 }
 
 impl Close {
+    /// Returns the change of the trade with `number`, if it has one.
+    pub fn find_change(&self, number: TradeNumber) -> Option<&TradeChange> {
+        self.shards.iter().find_map(|ClosedShard { all_changes, .. }| {
+            Some(&all_changes[all_changes.binary_search_by_key(&number, |it| it.number).ok()?])
+        })
+    }
+
+    /// Returns the counterparty and the amount of each trade of [`Self::iter_settled`], by submitter.
+    pub fn group_settled(
+        &self,
+        shard: usize,
+        batch: &FrozenBatch,
+        backlog: &Backlog,
+    ) -> ByMember<(MemberId, u64)> {
+        let settled = self.iter_settled(shard, batch, backlog).map(|eligible| {
+            let Trade { buyer, seller, amount, .. } = eligible.trade;
+            let submitter = select_unpredictable(eligible.is_submitted_by_buyer, buyer, seller);
+            (submitter, (MemberId(buyer.0 ^ seller.0 ^ submitter.0), amount))
+        });
+        let mut trades = Vec::with_capacity(batch.shards[shard].items.len());
+        settled.for_each(|trade| trades.push(trade));
+        ByMember::new(batch.member_count(), trades.iter().copied())
+    }
+
     /// Returns the new and then the waiting trades of `shard` that settle. Call it before
     /// [`Backlog::apply`], with the batch and the backlog of this close.
     pub fn iter_settled<'a>(
@@ -67,11 +100,8 @@ impl Close {
                 && !frozen.withdrawn.contains(*index)
         });
         let store = &backlog.shards[shard].store;
-        let waiting =
-            decision.waiting.iter().filter(|it| it.1.is_none()).map(move |(number, _)| {
-                let index = store.find_index(*number).expect("the close is of this backlog");
-                store.get_record(index).to_trade(shard)
-            });
+        let waiting = decision.waiting.iter().filter(|(_, blocker)| blocker.is_none());
+        let waiting = waiting.map(move |(index, _)| store.get_record(*index).to_trade(shard));
         new.map(move |index| frozen.get_trade(shard, index)).chain(waiting)
     }
 }
@@ -90,10 +120,12 @@ fn list_trade_changes(
     shard: &ShardState,
     decision: &ShardDecision,
     member_count: usize,
-) -> (ByMember<TradeChange>, ShardTotals) {
+) -> (Vec<TradeChange>, ShardTotals) {
     let rolled = decision.rolled.iter().map(|&(index, blocker)| (index, None, Some(blocker)));
     let waiting = shard.iter_waiting_changes().map(|(index, old, new)| (index, Some(old), new));
-    let mut changes = Vec::with_capacity(decision.rolled.len() + decision.waiting.len());
+    let moved = &shard.frozen.old_blockers;
+    let mut changes =
+        Vec::with_capacity(decision.rolled.len().max(moved.len()) + decision.waiting.len());
     let mut totals = ShardTotals::default();
     if decision.rolled.len() + decision.waiting.len() > 0 {
         totals.cash = vec![0; member_count];
@@ -110,13 +142,18 @@ fn list_trade_changes(
             totals.cash[party.to_index()] += receipt;
             totals.summaries[party.to_index()].update(item.number, old, new);
         }
-        let Item { number, buyer, seller, .. } = *item;
-        changes.push(TradeChange { number, blocker: new, old_blocker: old, buyer, seller });
+        if moved.get(index as usize).is_none_or(Option::is_none) {
+            changes.push(TradeChange::new(item, old, new));
+        }
+    }
+    // The totals count a moved trade as a new one, and its parties as a waiting one.
+    for ((item, old), state) in shard.frozen.items.iter().zip(moved).zip(&shard.states) {
+        if old.is_some() && *old != state.get_blocker() {
+            changes.push(TradeChange::new(item, *old, state.get_blocker()));
+        }
     }
     changes.sort_unstable_by_key(|change| change.number);
-    let sides =
-        changes.iter().flat_map(|change| [(change.buyer, *change), (change.seller, *change)]);
-    (ByMember::new(member_count, sides), totals)
+    (changes, totals)
 }
 
 /// Returns the net of a position whose debit is covered.
@@ -130,13 +167,13 @@ pub(super) fn check_net(
     if net < -i128::from(cover) {
         return Err(InvalidDecision::Uncovered { member, asset });
     }
-    let amount = net.try_into().expect("the covers of an asset sum to at most MAX_AMOUNT");
+    let amount = net.try_into().map_err(|_| InvalidDecision::ExcessCredit(asset))?;
     Ok(Net { amount, asset, member })
 }
 
 /// `shards` have the selection that `decision` describes.
 pub(super) fn build_close(
-    (batch, backlog, funding): (&FrozenBatch, &Backlog, &Funding),
+    (batch, backlog, cover): (&FrozenBatch, &Backlog, &dyn Cover),
     shards: Vec<ShardState>,
     decision: Decision,
     prepared: Option<&Close>,
@@ -149,8 +186,10 @@ pub(super) fn build_close(
         let reused = prepared.filter(|transfers| transfers.nets() == nets).cloned();
         let is_reused = reused.is_some();
         let transfers = reused.unwrap_or_else(|| Arc::new(Transfers::new(nets, member_count)));
-        let (trade_changes, totals) = list_trade_changes(&shard, decision, member_count);
-        Ok((ClosedShard { transfers, is_reused, trade_changes }, totals))
+        let (all_changes, totals) = list_trade_changes(&shard, decision, member_count);
+        let sides = all_changes.iter().flat_map(|it| [(it.buyer, *it), (it.seller, *it)]);
+        let trade_changes = ByMember::new(member_count, sides);
+        Ok((ClosedShard { transfers, is_reused, trade_changes, all_changes }, totals))
     });
     let (shards, totals): (Vec<_>, Vec<_>) = results.into_iter().collect::<Result<_, _>>()?;
 
@@ -159,7 +198,7 @@ pub(super) fn build_close(
     for member in iter_members(member_count) {
         let (new, mut summary) = (batch.edges.get_totals(member), backlog.get_summary(member));
         let change: i128 = changed.iter().map(|totals| totals.cash[member.to_index()]).sum();
-        let cover = get_capped_cover(funding.cover, member, AssetId::CASH);
+        let cover = get_capped_cover(cover, member, AssetId::CASH);
         let net = check_net(member, AssetId::CASH, cover, new.sales - new.purchases + change)?;
         cash_nets.extend((net.amount != 0).then_some(net));
         changed.iter().for_each(|totals| summary.add(totals.summaries[member.to_index()]));
@@ -174,8 +213,8 @@ pub(super) fn build_close(
         (batch.edges.sum_amounts(), new_count + retried_count - settled_count);
     let counts = BatchCounts {
         trade_count: new_count + retried_count,
-        retried_count,
-        edge_count: batch.edges.edge_count(),
+        retried_count: retried_count + batch.moved_count,
+        edge_count: batch.edge_count,
         settled_count,
         rolled_count,
         transfer_count: transfers.clone().map(|transfers| transfers.count).sum(),

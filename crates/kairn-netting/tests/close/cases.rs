@@ -4,7 +4,7 @@ use kairn_netting::{
     Parallelism,
     close::{
         Backlog, Blocker, EligibleTrade, InvalidDecision, InvalidSnapshot, OVERDUE_BATCHES,
-        adopt_decision, compute_cash_calls, get_shard,
+        adopt_decision, close_covered_batch, compute_cash_calls, get_shard,
     },
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, limits::MAX_AMOUNT};
@@ -222,6 +222,17 @@ fn largest_sizes_do_not_overflow() {
 }
 
 #[test]
+fn credit_above_the_largest_amount_is_refused_without_a_panic() {
+    let mut network = Network::new(2);
+    (0..2).for_each(|_| _ = network.submit([1, 0], BOND, MAX_AMOUNT, 1));
+    network.freeze();
+    let batch = network.frozen.as_ref().unwrap();
+    let close =
+        close_covered_batch(batch, &network.backlog, &network.accounts, Parallelism::Sequential);
+    assert!(close.is_none());
+}
+
+#[test]
 fn work_follows_the_changes_and_not_the_backlog() {
     let works = [2_000, 20_000].map(|waiting_count| {
         let mut network = Network::new(3);
@@ -266,6 +277,67 @@ fn one_unit_pays_for_a_long_alternating_chain() {
     let (close, settled) = network.settle();
     assert_eq!(settled.len(), 9999);
     assert!(close.decision.work.trade_visits < 40 * 10_000, "{:?}", close.decision.work);
+}
+
+/// Members 0 and 1 have no cash, and waiting payments of `amounts` to each other in turn. Member 0 also
+/// has 3,000 older ones of `older_amount`.
+fn build_payment_chain(older_amount: u64, amounts: impl Iterator<Item = u64>) -> Network {
+    let mut network = Network::new(3);
+    exclude_member(&mut network, 0, 2);
+    exclude_member(&mut network, 1, 2);
+    network.accounts.is_readmission_enabled = false;
+    (0..3000).for_each(|_| _ = network.submit([2, 0], CASH, 0, older_amount));
+    for (parties, amount) in [[1, 0], [0, 1]].into_iter().cycle().zip(amounts) {
+        network.submit(parties, CASH, 0, amount);
+    }
+    assert_eq!(network.settle().1, []);
+    network.accounts.is_readmission_enabled = true;
+    network
+}
+
+#[test]
+fn waiting_trades_that_exceed_the_slack_by_one_unit_are_not_read() {
+    let mut network = build_payment_chain((1 << 20) + 1, std::iter::repeat_n(1 << 20, 6000));
+    network.deposit(0, CASH, 1 << 20);
+    let (close, settled) = network.settle();
+    let work = close.decision.work;
+    assert!(!work.is_unfinished && work.trade_visits < 40 * 6000, "{work:?}");
+    assert_eq!(settled.len(), 6000);
+    assert!(network.settle().0.decision.work.trade_visits < 1000);
+}
+
+/// Member 0 has more cash at each link of the chain, so each scan reads its queue from the start.
+#[test]
+fn close_that_reaches_its_work_limit_says_so_and_later_ones_finish_the_search() {
+    let amounts = (0..12_000).map(|index| (1 << 20) + index % 2);
+    let mut network = build_payment_chain(1 << 30, amounts);
+    network.deposit(0, CASH, 1 << 20);
+    network.deposit(1, CASH, 6000);
+    let closes = [(); 4].map(|()| network.settle());
+    assert!(closes[0].0.decision.work.is_unfinished && closes[0].1.len() < 12_000);
+    assert!(!closes[3].0.decision.work.is_unfinished);
+    assert_eq!(closes.iter().map(|(_, settled)| settled.len()).sum::<usize>(), 12_000);
+}
+
+#[test]
+fn trades_of_a_long_outage_or_cash_queue_are_netted_again_instead_of_loaded() {
+    for is_outage in [true, false] {
+        let mut network = Network::new(3);
+        let undeliverable = network.submit([0, 1], SHARE, 5, 1);
+        network.settle();
+        network.deposit(1, BOND, 1 << 20);
+        network.set_authorised(0, !is_outage);
+        (0..33_000).for_each(|index| _ = network.submit([1, 0], BOND, 1, 1 + index % 3));
+        let unsettled = network.submit([2, 0], BOND, 1, 1);
+        assert_eq!(network.settle().1, []);
+        network.set_authorised(0, true);
+        network.deposit(0, CASH, 1 << 20);
+        let (close, settled) = network.settle();
+        assert!(close.decision.work.loaded_count <= 2 && settled.len() == 33_000);
+        for number in [undeliverable, unsettled] {
+            assert_eq!(network.backlog.find_trade(number).unwrap().1, Blocker::Securities);
+        }
+    }
 }
 
 #[test]
@@ -321,8 +393,14 @@ fn decision_is_refused_if_it_is_uncovered_or_of_other_trades() {
     let decision = network.compute_close(None, Parallelism::Sequential).decision;
     let adopt = |network: &Network| {
         let (batch, funding) = (network.frozen.as_ref().unwrap(), network.accounts.get_funding());
-        adopt_decision(batch, &network.backlog, &funding, decision.clone(), Parallelism::Sequential)
-            .err()
+        adopt_decision(
+            batch,
+            &network.backlog,
+            funding.cover,
+            decision.clone(),
+            Parallelism::Sequential,
+        )
+        .err()
     };
     assert_eq!(adopt(&network), None);
     for (member, asset) in [(1, CASH), (0, BOND)] {

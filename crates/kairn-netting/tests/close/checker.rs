@@ -91,6 +91,7 @@ fn list_blockers(
         let [buyer, seller] = [trade.buyer, trade.seller]
             .map(|party| changes.remove(&(trade.number, party, get_shard(trade.instrument))));
         assert_eq!(buyer, seller);
+        assert_eq!(close.find_change(trade.number), buyer.as_ref());
         let Some(change) = buyer else { return *old };
         assert_eq!(
             (change.old_blocker, change.buyer, change.seller),
@@ -142,6 +143,8 @@ pub fn check_close(
     accounts: &Accounts,
 ) -> Vec<Option<Blocker>> {
     let blockers = list_blockers(close, trades);
+    let waiting_count = trades.iter().filter(|(_, blocker)| blocker.is_some()).count();
+    assert_eq!(close.counts.retried_count, waiting_count as u64);
     let outcomes: Vec<_> = trades.iter().map(|it| &it.0).zip(blockers.iter().copied()).collect();
     let all: Vec<_> = trades.iter().map(|it| &it.0.trade).collect();
     let settled: Vec<_> = outcomes.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();

@@ -160,6 +160,11 @@ impl Network {
         self.batch_id = self.batch_id.next();
     }
 
+    /// Moves the waiting trades that `is_moved` accepts into the frozen batch.
+    pub fn move_trades(&mut self, is_moved: impl Fn(&EligibleTrade) -> bool + Sync) {
+        self.backlog.move_trades(self.frozen.as_mut().unwrap(), Parallelism::Sequential, is_moved);
+    }
+
     pub fn compute_close(&self, prepared: Option<&Close>, parallelism: Parallelism) -> Close {
         let (batch, funding) = (self.frozen.as_ref().unwrap(), self.accounts.get_funding());
         close_batch(batch, &self.backlog, &funding, prepared, parallelism, &mut |_| ())
@@ -199,6 +204,8 @@ impl Network {
     /// Freezes, closes and applies the collecting batch. Returns the close, and the numbers that settled.
     pub fn settle(&mut self) -> (Close, Vec<TradeNumber>) {
         self.freeze();
+        let (batch, funding) = (self.frozen.as_mut().unwrap(), self.accounts.get_funding());
+        self.backlog.move_recovered_trades(batch, &funding, Parallelism::Sequential);
         let close = self.compute_close(None, Parallelism::Sequential);
         let numbers = self.apply(&close).iter().map(|it| it.trade.number).collect();
         (close, numbers)

@@ -1,15 +1,15 @@
 //! Properties of every close, on seeded traffic. `Network::apply` checks the rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_netting::{
     Parallelism,
     close::{
         Backlog, BacklogSnapshot, Close, Collector, FrozenBatch, SHARD_COUNT, adopt_decision,
-        close_batch, compute_cash_calls,
+        close_batch, close_covered_batch, compute_cash_calls,
     },
 };
-use kairn_protocol::{AssetId, MemberId, decode, encode};
+use kairn_protocol::{AssetId, MemberId, Trade, decode, encode};
 use rand::{RngExt, seq::SliceRandom};
 
 use crate::{
@@ -79,6 +79,10 @@ fn every_close_keeps_the_rules_and_finishes() {
             let batch_id = network.batch_id;
             network.freeze();
             traffic.change_network(&mut network);
+            if seed % 3 == 0 && traffic.rng.random_bool(0.3) {
+                let member = MemberId(traffic.rng.random_range(0..traffic.member_count));
+                network.move_trades(|it| it.trade.buyer == member || it.trade.number.0 % 5 == 0);
+            }
             let close = network.compute_close(None, Parallelism::Sequential);
             assert!(!close.decision.work.is_unfinished);
             let settled = network.apply(&close);
@@ -113,7 +117,8 @@ fn cold_warm_restored_and_adopting_replicas_agree() {
             assert_equal_closes(&close, &cold);
             restored.apply(&batch, &close, parallelism);
             let decision = decode(&encode(&cold.decision)).unwrap();
-            let close = adopt_decision(&batch, &adopting, &funding, decision, parallelism).unwrap();
+            let close =
+                adopt_decision(&batch, &adopting, funding.cover, decision, parallelism).unwrap();
             assert_equal_closes(&close, &cold);
             adopting.apply(&batch, &close, parallelism);
 
@@ -125,9 +130,42 @@ fn cold_warm_restored_and_adopting_replicas_agree() {
             }
             if traffic.rng.random_bool(0.2) {
                 network.backlog = adopting;
+            } else if traffic.rng.random_bool(0.2) {
+                // The next comparison shows that a move leaves the indexes that a restore builds.
+                network.freeze();
+                network.move_trades(|it| it.trade.number.0 % 3 > 0);
+                network.apply(&network.compute_close(None, parallelism));
             }
         }
     }
+}
+
+#[test]
+fn covered_close_equals_the_search_and_exists_exactly_if_nobody_is_short() {
+    let mut covered_count = 0;
+    for seed in list_seeds(100) {
+        let mut traffic =
+            Traffic { trade_count: 3, deposit_percents: [5000; 2], ..Traffic::new(seed) };
+        let mut network = Network::new(traffic.member_count.into());
+        for _ in 0..4 {
+            traffic.submit_trades(&mut network);
+            network.freeze();
+            traffic.change_network(&mut network);
+            let close = network.compute_close(None, Parallelism::Sequential);
+            let (batch, backlog) = (network.frozen.as_ref().unwrap(), &network.backlog);
+            let covered =
+                close_covered_batch(batch, backlog, &network.accounts, Parallelism::Sequential);
+            assert_eq!(
+                covered.is_some(),
+                close.counts.retried_count + close.counts.excluded_count == 0
+            );
+            covered
+                .inspect(|covered| assert_equal_closes(covered, &close))
+                .inspect(|_| covered_count += 1);
+            network.apply(&close);
+        }
+    }
+    assert!(covered_count > 100, "{covered_count}");
 }
 
 #[test]
@@ -220,7 +258,14 @@ fn frozen_positions_are_the_net_of_the_new_trades_and_never_change() {
             }
             assert_eq!(positions, compute_nets(&new));
             assert!(positions.iter().all(|(it, net)| batch.get_net(it.0, it.1) == *net));
-            network.apply(&network.compute_close(None, Parallelism::Sequential));
+            let get_pair = |it: &Trade| (it.buyer.min(it.seller), it.buyer.max(it.seller));
+            let deliveries = new.iter().filter(|it| it.quantity > 0);
+            let legs = BTreeSet::from_iter(deliveries.map(|it| (get_pair(it), it.instrument)));
+            assert_eq!(batch.count_legs(Parallelism::Sequential), legs.len() as u64);
+            let close = network.compute_close(None, Parallelism::Sequential);
+            let edges = BTreeSet::from_iter(new.iter().map(get_pair));
+            assert_eq!(close.counts.edge_count, edges.len() as u64);
+            network.apply(&close);
         }
     }
 }

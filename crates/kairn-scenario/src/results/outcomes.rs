@@ -97,7 +97,7 @@ impl OutcomeWriter {
     }
 
     /// From rules 6: returns the numbers of edges and of legs of a batch, given the calls of all
-    /// members. The ledger counts no legs, and no edges of the `waiting` trades.
+    /// members. The ledger's counts omit the `waiting` trades.
     pub(super) fn count_edges_and_legs(
         &self,
         batch_id: BatchId,

@@ -92,6 +92,7 @@ fn format_summary(summary: &AuditSummary) -> String {
         ("  in their first batch", summary.first_batch_settled.to_string()),
         ("  by cancellation", summary.cancelled.to_string()),
         ("pending", summary.pending.to_string()),
+        ("unfinished closes", summary.unfinished_close_count.to_string()),
         ("restores", summary.restore_count.to_string()),
         ("last settlement digest", summary.settlement_digest.to_string()),
     ]);

@@ -97,7 +97,7 @@ fn format_batch(batch: &BatchOutput, directory: &Directory) -> String {
         fields.push(("signed by replicas", signers.join(", ")));
     }
     fields.extend(view.timings.map(|it| ("finality", format!("{} ms", it.finality_ms))));
-    let Some(BatchReport { counts, exclusions, .. }) = &view.report else {
+    let Some(BatchReport { counts, exclusions, is_unfinished, .. }) = &view.report else {
         return format!("{}\n{steps}", format_fields(fields));
     };
     fields.extend([
@@ -109,6 +109,8 @@ fn format_batch(batch: &BatchOutput, directory: &Directory) -> String {
         ("transfers", counts.transfer_count.to_string()),
         ("backlog", counts.backlog_count.to_string()),
     ]);
+    let search = "stopped at its work limit; the next batch continues it";
+    fields.extend(is_unfinished.then(|| ("search", search.to_owned())));
     let rows = exclusions.iter().map(|exclusion| {
         [
             exclusion.round.to_string(),

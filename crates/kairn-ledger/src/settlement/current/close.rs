@@ -11,6 +11,7 @@ use kairn_protocol::{
 use super::{
     CurrentSettlement,
     freeze::OpenBatch,
+    preparation::{Preparation, is_close_valid},
     statements::{MemberResult, StatementInputs},
 };
 use crate::{
@@ -35,6 +36,7 @@ pub(super) struct ClosedBatch {
     tree: MerkleTree,
     counts: BatchCounts,
     exclusions: Vec<Exclusion>,
+    is_unfinished: bool,
 }
 
 impl CurrentSettlement {
@@ -57,23 +59,36 @@ impl CurrentSettlement {
         let is_readmission_enabled = entry.is_readmission_enabled;
         let funding =
             Funding { cover: &cover, is_authorised: &is_authorised, is_readmission_enabled };
-        let (trades, close) =
-            self.book.compute_close(&funding, parallelism, &mut |ended| match ended {
-                close::Step::Cover => on_step(Some(Step::Exclusion)),
-                close::Step::Exclusion => on_step(Some(Step::Readmission)),
-                close::Step::Transfers => on_step(None),
-                _ => {}
-            });
+        let trade_count = self.book.get_funding_batch().1.count_trades();
+        let (close, prepared) = match std::mem::take(&mut self.preparation) {
+            Preparation::Covered(close, statements)
+                if is_close_valid((&close, &statements), trade_count, &cover, parallelism) =>
+            {
+                (*close, statements)
+            }
+            outdated => {
+                let on_step = &mut |ended| match ended {
+                    close::Step::Cover => on_step(Some(Step::Exclusion)),
+                    close::Step::Exclusion => on_step(Some(Step::Readmission)),
+                    close::Step::Transfers => on_step(None),
+                    _ => {}
+                };
+                (
+                    self.book.compute_close(&funding, outdated.get_close(), parallelism, on_step),
+                    Vec::new(),
+                )
+            }
+        };
         let cancelled = self.book.list_cancelled_trades(batch_id);
         let inputs = StatementInputs {
             batch: &batch,
-            trades,
+            trades: &self.book.get_funding_batch().0,
             close: &close,
             cancelled: &cancelled,
             cover: &cover,
             members: &self.members,
         };
-        let members = inputs.build_statements(parallelism);
+        let members = inputs.build_statements(prepared, parallelism);
         let tree =
             MerkleTree::new(&Vec::from_iter(members.iter().map(|result| result.statement_digest)));
         let decision = (batch.digests.batch_salt, &close.decision);
@@ -92,7 +107,8 @@ impl CurrentSettlement {
         let progress = Some(Progress::FundingClosed(proposal.clone()));
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
 
-        let final_totals = Arc::new(self.book.apply_close(&close, &cancelled, parallelism));
+        let leg_count = self.book.get_funding_batch().1.count_legs(parallelism);
+        let final_totals = Arc::new(self.book.sum_final_trades(&close, &cancelled, parallelism));
         for ((state, account), result) in
             self.members.iter_mut().zip(&mut self.register.accounts).zip(&members)
         {
@@ -100,11 +116,14 @@ impl CurrentSettlement {
             state.summary = result.summary;
         }
         let counts = BatchCounts {
+            leg_count,
             cancelled_count: cancelled.len() as u64,
             backlog_count: members.iter().map(|result| result.summary.trade_count).sum::<u64>() / 2,
             ..close.counts
         };
-        let exclusions = close.decision.exclusions;
+        let (exclusions, is_unfinished) =
+            (close.decision.exclusions.clone(), close.decision.work.is_unfinished);
+        self.book.record_close(close, parallelism);
         self.closed_batch = Some(ClosedBatch {
             proposal,
             final_totals,
@@ -113,6 +132,7 @@ impl CurrentSettlement {
             tree,
             counts,
             exclusions,
+            is_unfinished,
         });
         published
     }
@@ -123,13 +143,12 @@ impl CurrentSettlement {
         for ((member, state), (call, caps)) in iter_member_ids().zip(&mut self.members).zip(answers)
         {
             state.is_absent |= call.has_trades && caps.is_none() && !state.is_suspended;
-            let backlog = self.book.backlog_mut();
             match (std::mem::replace(&mut state.last_caps, caps.clone()), caps) {
                 (Some(last_caps), Some(caps)) => caps
                     .iter_differences(&last_caps)
-                    .for_each(|it| backlog.note_cover_change(member, it)),
+                    .for_each(|it| self.book.note_cover_change(member, it)),
                 (None, None) => {}
-                _ => backlog.note_member_change(member),
+                _ => self.book.note_member_change(member),
             }
         }
     }
@@ -142,7 +161,16 @@ impl CurrentSettlement {
     ) -> Result<T, Diverged> {
         let AdmittedSettle { certificate, chain, is_snapshot_due } = settle;
         let batch = self.closed_batch.take().expect("the stages agree on the phase");
-        let ClosedBatch { proposal, members, cancelled, tree, counts, exclusions, .. } = batch;
+        let ClosedBatch {
+            proposal,
+            members,
+            cancelled,
+            tree,
+            counts,
+            exclusions,
+            is_unfinished,
+            ..
+        } = batch;
         proposal.check_certificate(&chain)?;
         self.chain = chain;
         self.settled_trade_count += counts.settled_count + counts.cancelled_count;
@@ -153,7 +181,7 @@ impl CurrentSettlement {
                 CertifiedStatement { certificate: certificate.clone(), proof, statement };
             events.push(member.into(), &Event::Settled(Box::new(statement)));
         }
-        let report = Box::new(BatchReport { certificate, counts, exclusions });
+        let report = Box::new(BatchReport { certificate, counts, exclusions, is_unfinished });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
         let progress = Some(Progress::Settled { report, is_snapshot_due });
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);

@@ -138,9 +138,7 @@ impl CurrentSettlement {
         match request {
             Request::Deposit(deposits) => {
                 self.register.credit_deposits(&deposits, notices)?;
-                deposits
-                    .iter()
-                    .for_each(|it| self.book.backlog_mut().note_cover_change(it.member, it.asset));
+                deposits.iter().for_each(|it| self.book.note_cover_change(it.member, it.asset));
             }
             Request::DepositOnce(rows) => {
                 let (receipt, deposits) = self.register.credit_references(
@@ -148,15 +146,13 @@ impl CurrentSettlement {
                     &mut self.uncredited_references,
                     notices,
                 )?;
-                deposits
-                    .iter()
-                    .for_each(|it| self.book.backlog_mut().note_cover_change(it.member, it.asset));
+                deposits.iter().for_each(|it| self.book.note_cover_change(it.member, it.asset));
                 return Ok(receipt);
             }
             Request::Withdraw(member, withdrawal) => {
                 let reserved = self.get_reserved(member, withdrawal.asset);
                 self.register.withdraw_asset(member, withdrawal, reserved)?;
-                self.book.backlog_mut().note_cover_change(member, withdrawal.asset);
+                self.book.note_cover_change(member, withdrawal.asset);
             }
             Request::Authorise(member, increments) => {
                 self.raise_standing_caps(member, version, &increments)?

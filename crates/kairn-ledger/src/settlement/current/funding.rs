@@ -49,7 +49,7 @@ impl CurrentSettlement {
         account.raise_standing_caps(increments)?;
         for increment in increments.iter().filter(|increment| increment.amount > 0) {
             cap_increases.add_increase(version, *increment);
-            self.book.backlog_mut().note_cover_change(member, increment.asset);
+            self.book.note_cover_change(member, increment.asset);
         }
         Ok(())
     }
@@ -63,7 +63,7 @@ impl CurrentSettlement {
     ) -> u64 {
         let kept_amount =
             self.members[member.to_index()].cap_increases.revoke_increases(version, asset);
-        self.book.backlog_mut().note_cover_change(member, asset);
+        self.book.note_cover_change(member, asset);
         self.register.accounts[member.to_index()].revoke_standing_cap(asset, kept_amount)
     }
 
@@ -71,7 +71,7 @@ impl CurrentSettlement {
     pub(super) fn revoke_authorisations(&mut self, member: MemberId) {
         self.register.accounts[member.to_index()].standing_caps = Arc::default();
         self.members[member.to_index()].cap_increases = Default::default();
-        self.book.backlog_mut().note_member_change(member);
+        self.book.note_member_change(member);
         self.remove_batch_caps(member, |_| true);
     }
 

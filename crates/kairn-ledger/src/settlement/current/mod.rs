@@ -6,6 +6,7 @@ mod close;
 mod commands;
 mod freeze;
 mod funding;
+mod preparation;
 mod shard_merge;
 mod snapshot;
 mod statements;
@@ -22,7 +23,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::snapshot::CurrentSnapshot;
-use self::{book::Book, cap_increases::CapIncreases, close::ClosedBatch, freeze::OpenBatch};
+use self::{
+    book::Book, cap_increases::CapIncreases, close::ClosedBatch, freeze::OpenBatch,
+    preparation::Preparation,
+};
 use super::{
     cover::BatchCaps,
     exported_state::{ExportedState, ExportedTrade},
@@ -69,6 +73,7 @@ pub(super) struct CurrentSettlement {
     book: Book,
     /// The frozen batches whose funding has not closed, oldest first.
     open_batches: VecDeque<OpenBatch>,
+    preparation: Preparation,
     closed_batch: Option<ClosedBatch>,
     accepted_trade_count: u64,
     settled_trade_count: u64,
@@ -85,6 +90,7 @@ impl CurrentSettlement {
             uncredited_references: Arc::default(),
             book: Book::new(BatchId::FIRST),
             open_batches: VecDeque::new(),
+            preparation: Default::default(),
             closed_batch: None,
             accepted_trade_count: 0,
             settled_trade_count: 0,
@@ -119,6 +125,7 @@ impl CurrentSettlement {
             uncredited_references: state.uncredited_references,
             book,
             open_batches: VecDeque::new(),
+            preparation: Default::default(),
             closed_batch: None,
             accepted_trade_count: state.accepted_trade_count,
             settled_trade_count: state.settled_trade_count,

@@ -83,6 +83,7 @@ impl CurrentSettlement {
             uncredited_references,
             book: book.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?,
             open_batches,
+            preparation: Default::default(),
             closed_batch: None,
             accepted_trade_count,
             settled_trade_count,

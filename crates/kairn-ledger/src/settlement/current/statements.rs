@@ -33,11 +33,32 @@ pub(super) struct MemberResult {
 }
 
 /// The trades that one member's statement names.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct ListedTrades {
     /// Each with the reason why it does not settle, or `None` if it does.
     outcomes: Vec<(TradeNumber, Option<RollReason>)>,
     cancelled: TradeNumberSet,
+}
+
+/// A member's result of a prepared close, if its batch authorisation covers all its debits.
+#[derive(Debug)]
+pub(super) struct PreparedStatement {
+    result: MemberResult,
+    listed: ListedTrades,
+    /// Between a `Settle` and the next `CloseFunding`, every change of a balance changes this.
+    movements_digest: Digest,
+}
+
+impl PreparedStatement {
+    pub fn get_nets(&self) -> &[(AssetId, i64)] {
+        &self.result.nets
+    }
+
+    /// Returns whether the member has its balances of the preparation, and needs no standing cap.
+    pub fn is_funded(&self, member: MemberId, cover: &BatchCover) -> bool {
+        self.movements_digest == cover.accounts[member.to_index()].movements_digest
+            && cover.is_within_batch_caps(member, &self.result.nets)
+    }
 }
 
 pub(super) struct StatementInputs<'a> {
@@ -50,7 +71,43 @@ pub(super) struct StatementInputs<'a> {
 }
 
 impl StatementInputs<'_> {
-    pub fn build_statements(&self, parallelism: Parallelism) -> Vec<MemberResult> {
+    /// `prepared` is empty, or by member and of the same close. Only the outdated ones are built again.
+    pub fn build_statements(
+        &self,
+        prepared: Vec<PreparedStatement>,
+        parallelism: Parallelism,
+    ) -> Vec<MemberResult> {
+        let is_checked = !prepared.is_empty();
+        let prepared = prepared.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
+        let inputs = self.list_trades().into_iter().zip(prepared);
+        let results = map_members(parallelism, inputs, |member, (listed, prepared)| {
+            let valid =
+                prepared.filter(|it| it.listed == listed && it.is_funded(member, self.cover));
+            let compute_draws = |nets: &_| compute_standing_draws(self.cover, member, nets);
+            (valid.map(|prepared| prepared.result))
+                .or_else(|| self.build_result(member, listed, compute_draws, parallelism))
+                .expect("a debit exceeds its balance, or a net exceeds the supply")
+        });
+        if !is_checked {
+            assert_zero_sum(results.iter().map(|result| &result.nets[..]));
+        }
+        results
+    }
+
+    /// Returns `None` if a debit exceeds its balance.
+    pub fn prepare_statements(&self, parallelism: Parallelism) -> Option<Vec<PreparedStatement>> {
+        let statements = map_members(parallelism, self.list_trades(), |member, listed| {
+            let result = self.build_result(member, listed.clone(), |_| Vec::new(), parallelism)?;
+            let movements_digest = self.cover.accounts[member.to_index()].movements_digest;
+            Some(PreparedStatement { result, listed, movements_digest })
+        });
+        let statements = statements.into_iter().collect::<Option<Vec<_>>>()?;
+        assert_zero_sum(statements.iter().map(PreparedStatement::get_nets));
+        Some(statements)
+    }
+
+    /// Returns, by member, the trades that its statement names whatever the close decides.
+    fn list_trades(&self) -> Vec<ListedTrades> {
         let mut lists = vec![ListedTrades::default(); self.batch.calls.len()];
         let earlier = self.trades.iter_earlier().map(|(number, trade)| (number, trade, [None; 2]));
         let omitted = (self.trades.iter_omitted())
@@ -65,21 +122,23 @@ impl StatementInputs<'_> {
                 .iter()
                 .for_each(|it| lists[it.to_index()].cancelled.push(trade.number));
         }
-        let results = map_members(parallelism, lists, |member, list| {
-            self.build_result(member, list)
-                .expect("a debit exceeds its balance, or a net exceeds the supply")
-        });
-        assert_zero_sum(results.iter().map(|result| &result.nets[..]));
-        results
+        lists
     }
 
-    fn build_result(&self, member: MemberId, listed: ListedTrades) -> Option<MemberResult> {
+    fn build_result(
+        &self,
+        member: MemberId,
+        listed: ListedTrades,
+        compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
+        parallelism: Parallelism,
+    ) -> Option<MemberResult> {
         let (ListedTrades { mut outcomes, cancelled }, index) = (listed, member.to_index());
         let mut parts = vec![self.close.cash_transfers.get(member)];
         parts.extend(self.close.shards.iter().map(|shard| shard.transfers.get(member)));
         let transfers = merge_parts(&parts, |transfer| transfer.asset);
         let changes = self.close.shards.iter().map(|shard| shard.trade_changes.get(member));
         let changes = Vec::from_iter(changes.inspect(|changes| prefetch_line(changes, 0)));
+        outcomes.reserve_exact(changes.iter().map(|changes| changes.len()).sum());
         for changes in changes {
             outcomes.extend(changes.iter().map(|change| {
                 (
@@ -88,7 +147,7 @@ impl StatementInputs<'_> {
                 )
             }));
         }
-        outcomes.sort_unstable_by_key(|(number, _)| *number);
+        parallelism.sort_by_key(&mut outcomes, |(number, _)| *number);
         // An earlier trade that joined this batch and rolls is listed twice, once with its reason.
         outcomes.dedup_by(|(number, reason), (kept_number, kept_reason)| {
             if number == kept_number {
@@ -120,7 +179,7 @@ impl StatementInputs<'_> {
             retried,
             transfers,
             balances: compute_balances(account, &nets)?,
-            standing_draws: compute_standing_draws(self.cover, member, &nets),
+            standing_draws: compute_draws(&nets),
             rolled: rolled.into_iter().filter(|(_, numbers)| !numbers.is_empty()).collect(),
             cancelled,
             shortfalls: Vec::new(),

@@ -41,6 +41,7 @@ impl LegacySettlement {
             certificate,
             counts: BatchCounts { leg_count: batch.count_legs(self), ..batch.counts },
             exclusions: batch.exclusions.clone(),
+            is_unfinished: false,
         });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
         Ok(Progress::Settled { report, is_snapshot_due })

@@ -2,6 +2,7 @@
 
 mod activation;
 mod caps;
+mod close;
 mod fuzz;
 mod instructions;
 mod matching;

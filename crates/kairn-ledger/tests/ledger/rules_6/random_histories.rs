@@ -233,6 +233,7 @@ fn replica_that_restarts_after_every_entry_has_the_same_events_and_snapshots() {
             assert_eq!((actual, restarting.events()), (expected, running.events()), "seed {seed}");
             assert!(write_snapshot(&restarting) == write_snapshot(&running), "seed {seed}");
             restart_ledger(&mut restarting);
+            while running.prepare_step() {}
         }
     }
 }

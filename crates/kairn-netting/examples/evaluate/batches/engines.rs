@@ -134,6 +134,8 @@ impl Engine for Rules6 {
             prepared
         });
         stopwatch.end_step("prepare");
+        self.backlog.move_recovered_trades(&mut batch, &funding, PARALLELISM);
+        stopwatch.end_step("move");
         let end_step = &mut |step| stopwatch.end_step(&format!("{step:?}"));
         let close = close::close_batch(
             &batch,
@@ -156,7 +158,7 @@ impl Engine for Rules6 {
         let adopted = close::adopt_decision(
             &batch,
             &self.backlog,
-            &funding,
+            funding.cover,
             close.decision.clone(),
             PARALLELISM,
         );

@@ -44,8 +44,17 @@ fn parse_range(text: &str) -> Result<RangeInclusive<u64>> {
 }
 
 /// The steps from `CloseFunding` to the signature.
-const CLOSE_STEPS: [&str; 8] =
-    ["legacy", "cover", "exclusion", "securities", "cash", "gridlock", "transfers", "statements"];
+const CLOSE_STEPS: [&str; 9] = [
+    "legacy",
+    "move",
+    "cover",
+    "exclusion",
+    "securities",
+    "cash",
+    "gridlock",
+    "transfers",
+    "statements",
+];
 const OTHER_STEPS: [&str; 5] = ["collect", "freeze", "prepare", "adopt", "apply"];
 
 /// Prints one row a batch. Times are in milliseconds, and the settled percentages are cumulative.

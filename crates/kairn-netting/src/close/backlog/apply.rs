@@ -1,13 +1,13 @@
 //! Applies a close to the backlog.
 
-use super::{Backlog, BacklogMember, BacklogShard, Entry, Note, get_size_class};
+use super::{Backlog, BacklogMember, BacklogShard, Entry, Note, Outage};
 use crate::{
     Parallelism,
     close::{
         Blocker, Close, FrozenBatch,
         decision::ShardDecision,
-        frozen::SlotKey,
-        record::{Record, get_book, get_instrument},
+        frozen::{SlotKey, iter_members},
+        record::{Record, convert_to_age, get_book, get_instrument},
         transfers::Net,
     },
 };
@@ -48,18 +48,12 @@ impl BacklogShard {
         decision: &ShardDecision,
         nets: &[Net],
     ) -> (Vec<StoreChange>, Vec<SlotKey>) {
-        let waiting = decision.waiting.iter().map(|&(number, blocker)| {
-            (self.store.find_index(number).expect("the close is of this backlog"), blocker)
-        });
-        let mut changes = self.change_trades(waiting.collect::<Vec<_>>().into_iter());
+        let mut changes = self.change_trades(decision.waiting.iter().copied());
         self.store.release_memory();
 
         let rolled = decision.rolled.iter();
-        let mut rolled: Vec<_> = rolled
-            .map(|it| {
-                (Record::from_trade(&batch.shards[shard].get_trade(shard, it.0 as usize)), it.1)
-            })
-            .collect();
+        let mut rolled: Vec<_> =
+            rolled.map(|it| (batch.shards[shard].get_record(shard, it.0 as usize), it.1)).collect();
         rolled.sort_unstable_by_key(|(record, _)| (record.book(), record.order()));
         let indexes = self.store.insert(&rolled, batch.batch_id());
         for (index, (record, blocker)) in indexes.into_iter().zip(rolled) {
@@ -88,9 +82,12 @@ impl Backlog {
         let parallelism = parallelism.limit_to(batch.count_trades() + self.count_trades());
         let member_count = batch.member_count().max(self.members.len());
         self.members.resize_with(member_count, BacklogMember::default);
-        for (index, member) in self.members.iter_mut().enumerate() {
+        for (id, member) in iter_members(member_count).zip(&mut self.members) {
             member.is_noted = false;
-            member.stayed_out = decision.staying_out.iter().any(|it| it.to_index() == index);
+            let first_age = convert_to_age(batch.batch_id());
+            let outage = Outage { first_age, earlier_count: member.summary.trade_count };
+            let is_staying_out = decision.staying_out.binary_search(&id).is_ok();
+            member.outage = is_staying_out.then(|| member.outage.unwrap_or(outage));
         }
         self.sweep_cursor = decision.sweep_cursor;
         for (member, instrument) in &close.caches.verified {
@@ -134,8 +131,7 @@ impl Backlog {
                 self.update_totals(shard, change);
                 let StoreChange { index, ref record, old, new } = *change;
                 if old == Some(Blocker::Cash) || new == Some(Blocker::Cash) {
-                    let entry =
-                        Entry { index, tag: shard as u16, class: get_size_class(record.amount) };
+                    let entry = Entry { index, tag: shard as u16, debit: record.amount };
                     let is_joining = new == Some(Blocker::Cash);
                     cash_changes[record.buyer().to_index()][usize::from(is_joining)]
                         .push((record.order(), entry));

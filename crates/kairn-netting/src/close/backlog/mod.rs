@@ -6,13 +6,14 @@
 
 mod apply;
 mod queue;
+mod recovery;
 mod shard;
 mod snapshot;
 mod store;
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{AssetId, MemberId, TradeNumber};
-pub(super) use queue::{Cursor, Entry, Queue, UNBLOCKED, get_size_class};
+pub(super) use queue::{Cursor, Entry, NO_DEBIT, Queue, UNBLOCKED, get_size_class};
 use serde::{Deserialize, Serialize};
 pub(super) use shard::{BacklogShard, Legs, Note};
 pub use snapshot::{BacklogHeader, BacklogPage, BacklogSnapshot, InvalidSnapshot, PageId};
@@ -59,6 +60,15 @@ pub(super) struct SweepCursor {
     pub index: u32,
 }
 
+/// The consecutive closes that a member has stayed out of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Outage {
+    /// The age of the first one's new trades.
+    first_age: u32,
+    /// The member's waiting trades before the first one.
+    earlier_count: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct BacklogMember {
     /// The purchases that wait for the member's cash.
@@ -68,10 +78,11 @@ pub(super) struct BacklogMember {
     pub unverified: FixedBitSet,
     /// The next close reads the cover of all the member's positions that have waiting sales.
     pub is_noted: bool,
-    pub stayed_out: bool,
+    /// Present if the member stayed out of the last close.
+    pub outage: Option<Outage>,
 }
 
-/// The eligible trades that have rolled, at about 64 bytes each.
+/// The eligible trades that have rolled, at about 80 bytes each.
 ///
 /// Its state is a function of the calls that changed it, so every replica must make the same calls
 /// in the same order.

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use kairn_protocol::{MemberId, prefetch_line};
 
 use super::{
-    queue::{Entry, Queue, UNBLOCKED, get_size_class},
+    queue::{Entry, NO_DEBIT, Queue, UNBLOCKED, get_size_class},
     store::Store,
 };
 use crate::close::{Blocker, frozen::SlotKey, record::Record};
@@ -16,23 +16,31 @@ pub(in crate::close) type Legs = Vec<(MemberId, i128)>;
 
 /// The summary of one member's waiting sales of one instrument.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
 pub(in crate::close) struct Seller {
     pub member: MemberId,
     /// The least class of the sales that wait for securities.
     pub min_class: u16,
+    pub sale_count: u32,
     /// The sum of all the quantities, in 96 bits.
     quantity_high: u32,
     quantity_low: u64,
 }
 
 impl Seller {
+    fn new(member: MemberId) -> Self {
+        Self { member, min_class: UNBLOCKED, sale_count: 0, quantity_high: 0, quantity_low: 0 }
+    }
+
     #[inline]
     pub fn get_quantity(&self) -> i128 {
         (i128::from(self.quantity_high) << 64) | i128::from(self.quantity_low)
     }
 
-    fn add_quantity(&mut self, change: i128) {
-        let quantity = self.get_quantity() + change;
+    /// Adds a sale if `sign` is 1, and removes it if `sign` is -1.
+    fn add_sale(&mut self, quantity: u64, sign: i32) {
+        self.sale_count = self.sale_count.strict_add_signed(sign);
+        let quantity = self.get_quantity() + i128::from(sign) * i128::from(quantity);
         (self.quantity_high, self.quantity_low) = ((quantity >> 64) as u32, quantity as u64);
     }
 }
@@ -75,8 +83,8 @@ pub(in crate::close) struct BacklogShard {
 
 fn get_sale_entry(index: u32, record: &Record, blocker: Blocker) -> Entry {
     let is_blocked = blocker == Blocker::Securities;
-    let class = if is_blocked { get_size_class(record.quantity) } else { UNBLOCKED };
-    Entry { index, tag: record.seller().0, class }
+    let debit = if is_blocked { record.quantity } else { NO_DEBIT };
+    Entry { index, tag: record.seller().0, debit }
 }
 
 impl BacklogShard {
@@ -150,20 +158,19 @@ impl BacklogShard {
             (&mut self.books[record.book()], get_sale_entry(index, &record, blocker));
         let get_order = |entry: &Entry| self.store.get_record(entry.index).order();
         book.sales.insert(sale, record.order(), get_order);
-        let purchase = Entry { index, tag: record.buyer().0, class: UNBLOCKED };
+        let purchase = Entry { index, tag: record.buyer().0, debit: NO_DEBIT };
         book.purchases.insert(purchase, record.order(), get_order);
         let member = record.seller();
         let seller_index = book.find_seller_index(member).unwrap_or_else(|seller_index| {
             if book.sellers.len() == book.sellers.capacity() {
                 book.sellers.reserve_exact(1 + book.sellers.len() / 4);
             }
-            let seller = Seller { member, min_class: UNBLOCKED, quantity_high: 0, quantity_low: 0 };
-            book.sellers.insert(seller_index, seller);
+            book.sellers.insert(seller_index, Seller::new(member));
             seller_index
         });
         let seller = &mut book.sellers[seller_index];
-        seller.add_quantity(record.quantity.into());
-        seller.min_class = seller.min_class.min(sale.class);
+        seller.add_sale(record.quantity, 1);
+        seller.min_class = seller.min_class.min(get_size_class(sale.debit));
         self.update_legs(&record, record.quantity.into());
     }
 
@@ -174,7 +181,7 @@ impl BacklogShard {
         if let Some(blocker) = blocker {
             self.store.blockers[index as usize] = Some(blocker);
             let sale = get_sale_entry(index, &record, blocker);
-            return self.books[record.book()].sales.set_class(sale, record.order());
+            return self.books[record.book()].sales.set_debit(sale, record.order());
         }
         self.store.remove(index);
         if record.quantity > 0 {
@@ -182,9 +189,43 @@ impl BacklogShard {
             book.sales.remove(index, record.seller().0, record.order());
             book.purchases.remove(index, record.buyer().0, record.order());
             let seller_index = book.find_seller_index(record.seller()).expect("it had a sale");
-            book.sellers[seller_index].add_quantity(-i128::from(record.quantity));
+            book.sellers[seller_index].add_sale(record.quantity, -1);
             self.update_legs(&record, -i128::from(record.quantity));
         }
+    }
+
+    /// Removes the trades that `is_removed` accepts, and returns them with their blockers. It makes one
+    /// pass over the store and each queue. The caller updates the members.
+    pub(super) fn extract_trades(
+        &mut self,
+        is_removed: impl Fn(&Record, Blocker) -> bool,
+    ) -> (Vec<Record>, Vec<Blocker>) {
+        let (records, blockers) = self.store.extract_trades(is_removed);
+        if records.is_empty() {
+            return (records, blockers);
+        }
+        let Self { store, books, notes, legs } = self;
+        legs.clear();
+        for book in books.iter_mut().filter(|book| !book.sellers.is_empty()) {
+            let is_stored = |entry: &Entry| store.get_blocker(entry.index).is_some();
+            let old_count = book.sales.count_entries();
+            book.sales.retain_entries(is_stored);
+            if book.sales.count_entries() == old_count {
+                continue;
+            }
+            book.purchases.retain_entries(is_stored);
+            book.sellers.retain_mut(|seller| {
+                *seller = Seller::new(seller.member);
+                for sale in book.sales.iter_group(seller.member.0, NO_DEBIT) {
+                    seller.add_sale(store.get_record(sale.index).quantity, 1);
+                    seller.min_class = seller.min_class.min(get_size_class(sale.debit));
+                }
+                seller.sale_count > 0
+            });
+            book.sellers.shrink_to_fit();
+        }
+        notes.retain(|key, _| books[usize::from(key.book)].find_seller_index(key.member).is_ok());
+        (records, blockers)
     }
 
     pub(super) fn update_seller(&mut self, key: SlotKey) {
@@ -196,8 +237,8 @@ impl BacklogShard {
             self.legs.remove(&key);
             self.notes.remove(&key);
         } else {
-            let min_class = book.sales.find_min_class(key.member.0);
-            book.sellers[seller_index].min_class = min_class.expect("the seller has a sale");
+            let min_debit = book.sales.find_min_debit(key.member.0).expect("the seller has a sale");
+            book.sellers[seller_index].min_class = get_size_class(min_debit);
         }
     }
 
@@ -219,7 +260,7 @@ impl BacklogShard {
     pub fn iter_receipts(&self, key: SlotKey) -> impl Iterator<Item = (MemberId, i128)> {
         self.get_book(key.book).into_iter().flat_map(move |book| {
             let [sales, purchases] = [&book.sales, &book.purchases].map(|queue| {
-                queue.iter_group(key.member.0, UNBLOCKED).map(|it| self.store.get_record(it.index))
+                queue.iter_group(key.member.0, NO_DEBIT).map(|it| self.store.get_record(it.index))
             });
             let sales = sales.map(|record| (record.buyer(), -i128::from(record.quantity)));
             sales.chain(purchases.map(|record| (record.seller(), i128::from(record.quantity))))

@@ -9,7 +9,7 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Backlog, BacklogMember, BacklogShard, Note, SweepCursor,
+    Backlog, BacklogMember, BacklogShard, Note, Outage, SweepCursor,
     apply::StoreChange,
     store::{PAGE_LENGTH, Page, Store},
 };
@@ -54,8 +54,8 @@ pub struct BacklogHeader {
     pages: Vec<PageHeader>,
     /// By shard.
     notes: Vec<Vec<(SlotKey, Note)>>,
-    /// By member: `is_noted` and `stayed_out`.
-    members: Vec<(bool, bool)>,
+    /// By member: `is_noted` and `outage`.
+    members: Vec<(bool, Option<Outage>)>,
     sweep_cursor: SweepCursor,
 }
 
@@ -105,7 +105,7 @@ impl Backlog {
         let header = BacklogHeader {
             pages: page_headers,
             notes: notes.map(Vec::from_iter).collect(),
-            members: self.members.iter().map(|it| (it.is_noted, it.stayed_out)).collect(),
+            members: self.members.iter().map(|it| (it.is_noted, it.outage)).collect(),
             sweep_cursor: self.sweep_cursor,
         };
         BacklogSnapshot { header, pages }
@@ -137,9 +137,9 @@ impl Backlog {
             notes.into_iter().for_each(|(key, note)| _ = shard.note_position(key, note));
             Ok(shard)
         });
-        let members = header.members.iter().map(|&(is_noted, stayed_out)| BacklogMember {
+        let members = header.members.iter().map(|&(is_noted, outage)| BacklogMember {
             is_noted,
-            stayed_out,
+            outage,
             ..BacklogMember::default()
         });
         let mut backlog = Self {

@@ -140,6 +140,28 @@ impl Store {
         }
     }
 
+    /// Removes the trades that `is_removed` accepts, and returns them with their blockers.
+    pub(super) fn extract_trades(
+        &mut self,
+        is_removed: impl Fn(&Record, Blocker) -> bool,
+    ) -> (Vec<Record>, Vec<Blocker>) {
+        let mut removed = (Vec::with_capacity(self.count_trades()), Vec::new());
+        for (page, blockers) in self.pages.iter_mut().zip(self.blockers.chunks_mut(PAGE_LENGTH)) {
+            for (record, blocker) in page.records.iter().zip(blockers) {
+                if let Some(blocker) = blocker.take_if(|it| is_removed(record, *it)) {
+                    removed.extend([(*record, blocker)]);
+                    page.trade_count -= 1;
+                }
+            }
+            if page.trade_count == 0 {
+                *page = Page::default();
+            }
+        }
+        self.by_number.retain(|index| self.blockers[*index as usize].is_some());
+        self.release_memory();
+        removed
+    }
+
     /// Drops the empty pages at the end, and shrinks an index that is mostly empty.
     pub(super) fn release_memory(&mut self) {
         while self.pages.pop_if(|page| page.trade_count == 0).is_some() {}

@@ -5,7 +5,7 @@
 //! chain or a cycle that a new trade completes is selected whole, and the trades that are read are
 //! bounded by what the changes can pay for.
 
-use kairn_protocol::MemberId;
+use kairn_protocol::{MemberId, limits::MAX_AMOUNT};
 
 use super::{
     Context,
@@ -108,8 +108,8 @@ impl Context<'_> {
         let has_locked = self.has_locked_waiting[member.to_index()];
         let mut cursor = queue.seek_group(0);
         while let Some(entry) = {
-            let limit = if has_locked { u64::MAX } else { allowance.get_limit() };
-            queue.find_next(&mut cursor, get_size_class(limit))
+            let limit = if has_locked { MAX_AMOUNT } else { allowance.get_limit() };
+            queue.find_next(&mut cursor, limit)
         } {
             scan.visits += 1;
             if let Some(later) = queue.peek_entry(&cursor, PREFETCH_DISTANCE) {
@@ -266,8 +266,9 @@ impl Solver<'_, '_> {
         }
         // More cover may be what a cycle lacked. The oldest delivery is the seed of a search for it.
         for slot in changed_slots {
-            let cursor = self.start_scan(slot, u64::MAX);
-            if let Some(trade) = cursor.and_then(|mut it| self.find_queued(slot, &mut it, u64::MAX))
+            let cursor = self.start_scan(slot, MAX_AMOUNT);
+            if let Some(trade) =
+                cursor.and_then(|mut it| self.find_queued(slot, &mut it, MAX_AMOUNT))
             {
                 self.load_blocked(trade);
             }
@@ -306,7 +307,9 @@ impl Solver<'_, '_> {
         }
         let members = iter_members(context.roles.len()).zip(&context.backlog.members);
         let is_scanned = members.map(|(id, member)| {
-            (member.is_noted || member.stayed_out || context.has_locked_waiting[id.to_index()])
+            (member.is_noted
+                || member.outage.is_some()
+                || context.has_locked_waiting[id.to_index()])
                 && !context.is_staying_out(id)
         });
         let is_scanned: Vec<_> = is_scanned.collect();
@@ -322,7 +325,7 @@ impl Solver<'_, '_> {
                 .get_book(key.book)
                 .filter(|_| context.has_locked_waiting[key.member.to_index()]);
             for entry in
-                book.iter().flat_map(|book| book.sales.iter_group(key.member.0, UNBLOCKED - 1))
+                book.iter().flat_map(|book| book.sales.iter_group(key.member.0, MAX_AMOUNT))
             {
                 self.visits += 1;
                 if context.is_locked(waiting.store.get_record(entry.index)) {

@@ -10,7 +10,7 @@ use super::{
     slots::{BlockedItem, ItemId, SlotId, SlotLists},
     solver::{Solver, convert_to_limit, get_blocker, get_credit_slots},
 };
-use crate::close::{Blocker, backlog::get_size_class, frozen::Item};
+use crate::close::{Blocker, backlog::UNBLOCKED, frozen::Item};
 
 /// Completion may read this many trades per item, plus `BASE_VISIT_LIMIT` per shard. Only trades that
 /// change blockers many times in one close come near that.
@@ -155,7 +155,7 @@ impl Solver<'_, '_> {
         let mut older: Vec<_> =
             older.map(|it| it.id).filter(|id| self.get_state(*id) == blocked).collect();
         self.visits += 1 + ((unsorted.len() + sorted.len()) / DEBITS_PER_VISIT) as u64;
-        if older.is_empty() && self.get_slot(slot).min_class > get_size_class(u64::MAX) {
+        if older.is_empty() && self.get_slot(slot).min_class == UNBLOCKED {
             return OrderResult::Ordered;
         }
         let selected =

@@ -32,7 +32,7 @@ use std::collections::VecDeque;
 use activation::Activation;
 pub(super) use context::Context;
 use kairn_protocol::{MemberId, prefetch_line};
-use overdue::Reservation;
+use overdue::Reservations;
 pub(super) use shard_state::ShardState;
 use shard_state::State;
 use slots::{BlockedItem, ItemId, Slot, SlotId};
@@ -81,9 +81,7 @@ pub(super) fn select_trades(
             (solver, reservations)
         });
     let (mut solvers, reservations): (Vec<_>, Vec<_>) = solvers.into_iter().unzip();
-    let reserved = overdue::reserve_cash(context, &reservations);
-    let inputs = solvers.iter_mut().zip(&reserved).filter(|(_, ids)| !ids.is_empty());
-    parallelism.map(inputs, |(solver, ids)| solver.lock_items(ids));
+    overdue::reserve_cash(&mut solvers, reservations, parallelism);
     on_step(Step::Securities);
 
     let old_slacks = sum_cash_slacks(context, &solvers);
@@ -129,7 +127,7 @@ pub(super) fn select_trades(
 
 impl Solver<'_, '_> {
     /// On a single shard: leaves no slot short. Returns the overdue trades that it would reserve.
-    fn resolve_securities(&mut self, activations: &[(u32, Activation)]) -> Vec<Reservation> {
+    fn resolve_securities(&mut self, activations: &[(u32, Activation)]) -> Reservations {
         self.apply_roles();
         let overdue = self.activate_trades(activations);
         let reservations = self.reserve_securities(overdue);

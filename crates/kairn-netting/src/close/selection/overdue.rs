@@ -5,13 +5,16 @@
 
 use kairn_protocol::{MemberId, TradeNumber};
 
-use super::{Context, shard_state::State, slots::ItemId, solver::Solver};
-use crate::close::frozen::Item;
+use super::{shard_state::State, slots::ItemId, solver::Solver};
+use crate::{
+    Parallelism,
+    close::{frozen::Item, record::get_order},
+};
 
 impl Solver<'_, '_> {
     /// On a single shard: takes the overdue payable trades that were loaded, adds the new ones, and
     /// returns those that the seller's cover suffices for, oldest first in each position.
-    pub fn reserve_securities(&mut self, mut candidates: Vec<ItemId>) -> Vec<Reservation> {
+    pub fn reserve_securities(&mut self, mut candidates: Vec<ItemId>) -> Reservations {
         let (context, shard) = (self.context, &self.shards[0]);
         let get_cover = |item: &Item| shard.table.slots[item.seller_slot as usize].cover;
         let new = shard.frozen.aged_items.iter().filter(|&&index| {
@@ -33,7 +36,8 @@ impl Solver<'_, '_> {
                 locked_nets[item.buyer_slot as usize] += i128::from(item.quantity);
             }
         }
-        candidates.sort_by_cached_key(|id| {
+        // The new items are already in this order.
+        candidates.sort_by_key(|id| {
             let item = shard.get_item(id.index);
             (u128::from(item.seller_slot) << 96) | item.order()
         });
@@ -47,18 +51,17 @@ impl Solver<'_, '_> {
             }
             take_debit(&mut remaining, item.quantity)
         });
-        let reservations = candidates.iter().map(|&id| {
-            let Item { number, amount, age, buyer, .. } = *shard.get_item(id.index);
-            Reservation { id, number, amount, age, buyer }
-        });
-        let reservations: Vec<_> = reservations.collect();
-        self.visits += reservations.len() as u64;
-        reservations
+        let mut amounts = vec![0; if candidates.is_empty() { 0 } else { context.roles.len() }];
+        for item in candidates.iter().map(|id| shard.get_item(id.index)) {
+            amounts[item.buyer.to_index()] += i128::from(item.amount);
+        }
+        self.visits += candidates.len() as u64;
+        Reservations { ids: candidates, amounts }
     }
 
     /// On a single shard: locks the reserved items, and drops what they displace.
-    pub fn lock_items(&mut self, ids: &[ItemId]) {
-        for &id in ids {
+    fn lock_items(&mut self, ids: impl Iterator<Item = ItemId>) {
+        for id in ids {
             match self.get_state(id) {
                 State::Selected => self.set_state(id, State::Locked),
                 _ => self.select(id, State::Locked),
@@ -70,37 +73,57 @@ impl Solver<'_, '_> {
     }
 }
 
-/// An overdue payable trade for which its seller's cover suffices.
+/// One shard's overdue payable trades for which their sellers' covers suffice.
+pub(super) struct Reservations {
+    ids: Vec<ItemId>,
+    /// By buyer: the sum of their amounts. It is empty if `ids` is.
+    amounts: Vec<i128>,
+}
+
+/// A reservation whose buyer's cover does not suffice for all its reservations.
 #[derive(Clone, Copy)]
-pub(super) struct Reservation {
-    id: ItemId,
+struct ContestedPurchase {
     number: TradeNumber,
     amount: u64,
+    id: ItemId,
     age: u32,
     buyer: MemberId,
 }
 
-/// Returns, by shard, those of `reservations` that the buyer's cover suffices for, oldest first.
+/// Locks those of `reservations` that the buyer's cover suffices for, oldest first. Both `solvers` and
+/// `reservations` are by shard.
 pub(super) fn reserve_cash(
-    context: &Context,
-    reservations: &[Vec<Reservation>],
-) -> Vec<Vec<ItemId>> {
+    solvers: &mut [Solver],
+    mut reservations: Vec<Reservations>,
+    parallelism: Parallelism,
+) {
+    if reservations.iter().all(|it| it.ids.is_empty()) {
+        return;
+    }
+    let context = solvers[0].context;
     let covers = context.cash_covers.iter().zip(&context.locked_cash_nets);
     let mut remaining: Vec<_> =
         covers.map(|(cover, net)| i128::from(*cover) + 0.min(*net)).collect();
-    let mut sums = vec![0; remaining.len()];
-    reservations.iter().flatten().for_each(|it| sums[it.buyer.to_index()] += i128::from(it.amount));
-    let (mut by_shard, mut contested) = (vec![Vec::new(); reservations.len()], Vec::new());
-    for it in reservations.iter().flatten() {
-        match sums[it.buyer.to_index()] <= remaining[it.buyer.to_index()] {
-            true => by_shard[it.id.shard as usize].push(it.id),
-            false => contested.push(*it),
+    let is_contested = Vec::from_iter(remaining.iter().enumerate().map(|(buyer, remaining)| {
+        reservations.iter().filter_map(|it| it.amounts.get(buyer)).sum::<i128>() > *remaining
+    }));
+    let contested = parallelism.map(solvers.iter().zip(&mut reservations), |(solver, it)| {
+        let ids = it.ids.extract_if(.., |id| is_contested[solver.get_item(*id).buyer.to_index()]);
+        Vec::from_iter(ids.map(|id| {
+            let Item { number, amount, age, buyer, .. } = *solver.get_item(id);
+            ContestedPurchase { number, amount, id, age, buyer }
+        }))
+    });
+    let mut contested = contested.concat();
+    parallelism.sort_by_key(&mut contested, |it| get_order(it.age, it.number));
+    for purchase in contested {
+        if take_debit(&mut remaining[purchase.buyer.to_index()], purchase.amount) {
+            reservations[purchase.id.shard as usize].ids.push(purchase.id);
         }
     }
-    contested.sort_unstable_by_key(|it| (it.age, it.number));
-    contested.retain(|it| take_debit(&mut remaining[it.buyer.to_index()], it.amount));
-    contested.iter().for_each(|it| by_shard[it.id.shard as usize].push(it.id));
-    by_shard
+    parallelism.map(solvers.iter_mut().zip(reservations), |(solver, it)| {
+        solver.lock_items(it.ids.into_iter())
+    });
 }
 
 /// Subtracts `debit` if `remaining` suffices, and returns whether it did.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::close::{
     Blocker, SHARD_COUNT,
-    backlog::{Cursor, SweepCursor, UNBLOCKED},
+    backlog::{Cursor, NO_DEBIT, SweepCursor},
 };
 
 /// The most visits of one search, by pass. Cheap passes come first, so that long searches cannot spend
@@ -107,7 +107,7 @@ impl Solver<'_, '_> {
         let (shard, key) =
             (self.get_shard(slot.shard), self.get_shard(slot.shard).get_key(slot.index));
         let book = shard.waiting.get_book(key.book);
-        book.is_some_and(|book| book.purchases.iter_group(key.member.0, UNBLOCKED).next().is_some())
+        book.is_some_and(|book| book.purchases.iter_group(key.member.0, NO_DEBIT).next().is_some())
     }
 
     fn select_set(&mut self, search: &mut Search, seed: ItemId, visit_limit: u64) -> SearchResult {
@@ -168,7 +168,7 @@ impl Solver<'_, '_> {
         let cursor = receipts.cursor.get_or_insert_with(|| purchases.seek_group(key.member.0));
         let trade = QueuedTrade {
             shard: slot.shard,
-            store_index: purchases.find_next(cursor, UNBLOCKED)?.index,
+            store_index: purchases.find_next(cursor, NO_DEBIT)?.index,
         };
         if self.is_loaded(trade) {
             return Some(None);

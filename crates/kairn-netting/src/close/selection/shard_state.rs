@@ -50,8 +50,8 @@ pub(in crate::close) struct ShardState<'a> {
     cover: &'a dyn Cover,
     /// The items that follow the frozen ones.
     pub loaded: Vec<Item>,
-    /// By loaded item: its blocker before this close.
-    old_blockers: Vec<Blocker>,
+    /// By loaded item: its index in the store, and its blocker before this close.
+    origins: Vec<(u32, Blocker)>,
     /// The item of each loaded index of the store.
     pub loaded_items: HashMap<u32, u32>,
     /// By buyer: the items that were loaded before the last [`Self::group_loaded_purchases`].
@@ -131,7 +131,7 @@ impl<'a> ShardState<'a> {
             waiting,
             cover,
             loaded: Vec::new(),
-            old_blockers: Vec::new(),
+            origins: Vec::new(),
             loaded_items: HashMap::new(),
             loaded_purchases: None,
             states: vec![State::Selected; frozen.items.len()],
@@ -200,7 +200,7 @@ impl<'a> ShardState<'a> {
         let short_slots = (0..).zip(&self.table.slots).filter(|(_, slot)| slot.slack < 0);
         short_slots.filter_map(|(index, slot)| {
             let sale = self.get_item(self.frozen.get_sales(index).next()?);
-            let missing = u128::from(convert_to_limit(-slot.slack).min(MAX_AMOUNT));
+            let missing = u128::from(convert_to_limit(-slot.slack));
             let loss = (missing * u128::from(sale.amount)).checked_div(sale.quantity.into())?;
             Some((sale.seller, loss.min(MAX_AMOUNT.into()) as i128))
         })
@@ -222,7 +222,7 @@ impl<'a> ShardState<'a> {
             .map(|party| self.find_or_add_slot(SlotKey::new(record.book(), party)));
         let index = u32::try_from(self.states.len()).expect("a shard has below 2^32 items");
         self.loaded.push(Item::new(record, seller_slot, buyer_slot));
-        self.old_blockers.push(blocker);
+        self.origins.push((store_index, blocker));
         self.states.push(State::Blocked(blocker));
         let previous = self.loaded_items.insert(store_index, index);
         assert_eq!(previous, None, "trade {} was loaded twice", record.number);
@@ -247,17 +247,18 @@ impl<'a> ShardState<'a> {
 
     /// Returns each loaded item that settles or has another blocker, with its old and its new blocker.
     pub fn iter_waiting_changes(&self) -> impl Iterator<Item = (u32, Blocker, Option<Blocker>)> {
-        let items = (self.frozen.items.len() as u32..).zip(&self.old_blockers);
+        let items = (self.frozen.items.len() as u32..).zip(&self.origins);
         let blockers =
-            items.map(|(index, old)| (index, *old, self.states[index as usize].get_blocker()));
+            items.map(|(index, (_, old))| (index, *old, self.states[index as usize].get_blocker()));
         blockers.filter(|(_, old, new)| Some(*old) != *new)
     }
 
     pub fn build_decision(&self) -> ShardDecision {
         let states = (0..).zip(&self.states[..self.frozen.items.len()]);
         let rolled = states.filter_map(|(index, state)| Some((index, state.get_blocker()?)));
+        let get_store_index = |index: u32| self.origins[index as usize - self.frozen.items.len()].0;
         let waiting =
-            self.iter_waiting_changes().map(|(index, _, new)| (self.get_item(index).number, new));
+            self.iter_waiting_changes().map(|(index, _, new)| (get_store_index(index), new));
         let unfinished = self.unfinished.iter().map(|slot| self.get_key(*slot));
         ShardDecision {
             rolled: rolled.collect(),
@@ -276,10 +277,10 @@ impl<'a> ShardState<'a> {
                 std::mem::replace(&mut self.states[index as usize], State::Blocked(blocker));
             (old_state == State::Selected).then(|| self.move_securities(item, -1))?;
         }
-        for &(number, blocker) in &decision.waiting {
-            let store_index = self.waiting.store.find_index(number);
-            let index =
-                self.load_trade(store_index.filter(|it| !self.loaded_items.contains_key(it))?);
+        for &(store_index, blocker) in &decision.waiting {
+            self.waiting.store.get_blocker(store_index)?;
+            let index = (!self.loaded_items.contains_key(&store_index))
+                .then(|| self.load_trade(store_index))?;
             let (item, old_state) = (*self.get_item(index), self.states[index as usize]);
             self.states[index as usize] = blocker.map_or(State::Selected, State::Blocked);
             match blocker {

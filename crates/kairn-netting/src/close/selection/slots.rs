@@ -94,8 +94,9 @@ pub(in crate::close) struct SlotLists {
     pub debits: SmallVec<[ItemId; 2]>,
     /// The sum of the quantities of `debits`, for securities.
     pub loaded_quantity: u64,
-    /// From the second scan of its queue: a point before which every blocked trade is loaded.
-    pub scan_start: Option<Cursor>,
+    /// From the second scan of its queue, by descending limit: a point before which every blocked trade
+    /// of at most that limit is loaded.
+    pub scan_starts: Vec<(u64, Cursor)>,
     pub is_scanned: bool,
     pub has_all_debits: bool,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kairn_protocol::{MemberId, prefetch_line};
+use kairn_protocol::{MemberId, limits::MAX_AMOUNT, prefetch_line};
 
 use super::{
     Context, ShardState,
@@ -78,7 +78,7 @@ pub(super) fn get_debit(slot: SlotId, item: &Item) -> u64 {
 /// Returns `slack` as a limit on debits.
 #[inline]
 pub(super) fn convert_to_limit(slack: i128) -> u64 {
-    slack.clamp(0, u64::MAX.into()) as u64
+    slack.clamp(0, MAX_AMOUNT.into()) as u64
 }
 
 impl<'s, 'a> Solver<'s, 'a> {
@@ -334,7 +334,7 @@ impl<'s, 'a> Solver<'s, 'a> {
             let (shard, key) =
                 (self.get_shard(slot.shard), self.get_shard(slot.shard).get_key(slot.index));
             let queue = &shard.waiting.get_book(key.book)?.sales;
-            (queue.seek_group(key.member.0), 0)
+            (queue.seek_group(key.member.0), shard.waiting.find_seller(key)?.sale_count as usize)
         };
         // A scan may pass over the summary of every chunk.
         self.visits += 1 + length as u64 / 4096;
@@ -342,32 +342,40 @@ impl<'s, 'a> Solver<'s, 'a> {
         if !std::mem::replace(&mut lists.is_scanned, true) {
             return Some(start);
         }
-        let mut start = lists.scan_start.unwrap_or(start);
-        let mut cursor = start;
-        while self.find_entry(slot, &mut cursor, UNBLOCKED - 1).is_some_and(|it| self.is_loaded(it))
-        {
-            start = cursor;
+        // Without these points, a chain of trades would read all its loaded ones again for each link.
+        let mut starts = std::mem::take(&mut lists.scan_starts);
+        while starts.pop_if(|(start_limit, _)| *start_limit < limit).is_some() {}
+        if starts.is_empty() {
+            starts.push((MAX_AMOUNT, start));
         }
-        self.get_lists_mut(slot).scan_start = Some(start);
+        starts[0].1 = self.skip_loaded(slot, starts[0].1, MAX_AMOUNT);
+        let start = self.skip_loaded(slot, starts[starts.len() - 1].1, limit);
+        starts.pop_if(|(start_limit, _)| *start_limit == limit);
+        starts.push((limit, start));
+        self.get_lists_mut(slot).scan_starts = starts;
         Some(start)
     }
 
+    /// Returns the point after the loaded trades of at most `limit` that follow `start`.
+    fn skip_loaded(&mut self, slot: SlotId, mut start: Cursor, limit: u64) -> Cursor {
+        let mut cursor = start;
+        while self.find_entry(slot, &mut cursor, limit).is_some_and(|it| self.is_loaded(it)) {
+            start = cursor;
+        }
+        start
+    }
+
     #[inline]
-    fn find_entry(
-        &mut self,
-        slot: SlotId,
-        cursor: &mut Cursor,
-        max_class: u16,
-    ) -> Option<QueuedTrade> {
+    fn find_entry(&mut self, slot: SlotId, cursor: &mut Cursor, limit: u64) -> Option<QueuedTrade> {
         self.visits += 1;
         if slot.is_cash() {
             let queue = &self.context.backlog.members[slot.index as usize].cash_queue;
-            let entry = queue.find_next(cursor, max_class)?;
+            let entry = queue.find_next(cursor, limit)?;
             return Some(QueuedTrade { shard: entry.tag.into(), store_index: entry.index });
         }
         let shard = self.get_shard(slot.shard);
         let queue = &shard.waiting.get_book(shard.get_key(slot.index).book)?.sales;
-        let entry = queue.find_next(cursor, max_class)?;
+        let entry = queue.find_next(cursor, limit)?;
         if let Some(later) = queue.peek_entry(cursor, PREFETCH_DISTANCE) {
             shard.waiting.prefetch_trade(later.index);
         }
@@ -381,13 +389,9 @@ impl<'s, 'a> Solver<'s, 'a> {
         cursor: &mut Cursor,
         limit: u64,
     ) -> Option<QueuedTrade> {
-        let max_class = get_size_class(limit);
-        while self.get_slot(slot).min_class <= max_class {
-            let trade = self.find_entry(slot, cursor, max_class)?;
-            let record = self.get_shard(trade.shard).waiting.store.get_record(trade.store_index);
-            if !self.is_loaded(trade)
-                && get_blocker(slot).get_debit(record.quantity, record.amount) <= limit
-            {
+        while self.get_slot(slot).min_class <= get_size_class(limit) {
+            let trade = self.find_entry(slot, cursor, limit)?;
+            if !self.is_loaded(trade) {
                 return Some(trade);
             }
         }

@@ -156,9 +156,8 @@ impl Book {
                 .map(|_| found)
                 .ok_or(InstructionOutcome::NotPending);
         }
-        let selected = self.closed.as_ref().and_then(|trades| trades.find_locator(number));
-        let is_reserved =
-            selected.is_some_and(|trade| [trade.buyer, trade.seller].contains(&party));
+        let selected = self.closed.as_ref().and_then(|closed| closed.find_parties(number));
+        let is_reserved = selected.is_some_and(|parties| parties.contains(&party));
         Err(if is_reserved { InstructionOutcome::Reserved } else { InstructionOutcome::NotPending })
     }
 }

@@ -2,6 +2,7 @@
 //! batch, the backlog or the closed batch.
 
 mod batch_trades;
+mod closed_trades;
 mod instructions;
 mod phases;
 mod snapshot;
@@ -12,6 +13,7 @@ use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch};
 use kairn_protocol::{BatchId, MemberBacklog, MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
+use self::closed_trades::ClosedTrades;
 pub(super) use self::{
     batch_trades::{BatchTrades, ParkingCause},
     snapshot::BookSnapshot,
@@ -49,9 +51,8 @@ pub(super) struct Book {
     collector: Collector,
     /// The batches whose funding is open, oldest first.
     frozen: VecDeque<(BatchTrades, FrozenBatch)>,
-    /// The batch whose funding has closed, with the waiting trades that it settles. It still lists the
-    /// trades that it rolls.
-    closed: Option<BatchTrades>,
+    closed: Option<ClosedTrades>,
+    /// It may lack the changes of `closed`. Call [`Self::update_backlog`] before using it.
     backlog: Backlog,
     parked: TradeMap<ParkedTrade>,
     /// By party, the sum of `parked`.
@@ -84,10 +85,6 @@ impl Book {
 
     pub fn collecting_batch(&self) -> BatchId {
         self.collecting.batch_id
-    }
-
-    pub fn backlog_mut(&mut self) -> &mut Backlog {
-        &mut self.backlog
     }
 
     pub fn add_member(&mut self, is_available: bool) {
@@ -132,6 +129,7 @@ impl Book {
             self.is_scan_due = true;
             return true;
         }
+        self.update_backlog();
         let mut trades = self.backlog.withdraw_member(member);
         self.frozen.iter_mut().for_each(|(_, batch)| trades.extend(batch.withdraw_member(member)));
         trades.extend(self.collector.withdraw_member(member));
@@ -144,10 +142,11 @@ impl Book {
 
     pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
         let frozen = self.frozen.iter().map(|(trades, _)| trades);
-        let mut batches = frozen.chain([&self.collecting]).chain(&self.closed);
+        let mut batches = frozen.chain([&self.collecting]);
         self.parked.get(number).is_some()
             || batches.any(|trades| trades.find_locator(number).is_some())
             || self.backlog.find_trade(number).is_some()
+            || self.closed.as_ref().is_some_and(|closed| closed.find_parties(number).is_some())
     }
 
     /// Returns the members that have waiting or parked trades, in descending order of value.
@@ -243,11 +242,13 @@ impl Book {
         let find_key =
             |trades: &BatchTrades| Some(trades.find_locator(number)?.to_search_key(number));
         let eligible = find_key(&self.collecting).and_then(|key| self.collector.find_trade(&key));
-        let eligible = eligible
-            .or_else(|| {
-                self.frozen.iter().find_map(|(trades, batch)| batch.find_trade(&find_key(trades)?))
-            })
-            .or_else(|| self.backlog.find_trade(number).map(|(eligible, _)| eligible));
+        let eligible = eligible.or_else(|| {
+            self.frozen.iter().find_map(|(trades, batch)| batch.find_trade(&find_key(trades)?))
+        });
+        let eligible = eligible.or_else(|| {
+            self.update_backlog();
+            self.backlog.find_trade(number).map(|(eligible, _)| eligible)
+        });
         eligible.map(ParkedTrade::from)
     }
 

@@ -1,9 +1,9 @@
-//! What `Freeze`, `CloseFunding` and `Settle` do to the book.
+//! What `Freeze` and `CloseFunding` do to the book.
 
 use kairn_netting::{
-    Parallelism,
+    Cover, Parallelism,
     close::{
-        CashCall, Close, EligibleTrade, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
+        CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch, close_covered_batch,
         compute_cash_calls,
     },
 };
@@ -12,7 +12,7 @@ use kairn_protocol::{BatchId, MemberId, TradeNumber, prefetch_line};
 use super::{BatchTrades, Book};
 use crate::{
     book_change::{FinalTotals, PairTotal, SubmittedTrade},
-    member_table::get_or_extend,
+    member_table::{get_or_extend, map_members},
 };
 
 impl Book {
@@ -26,6 +26,7 @@ impl Book {
         &mut self,
         parallelism: Parallelism,
     ) -> (&BatchTrades, &FrozenBatch, Vec<CashCall>) {
+        self.update_backlog();
         if std::mem::take(&mut self.is_scan_due) {
             let parked = self.parked.iter().map(|(_, parked)| *parked);
             let eligible: Vec<_> =
@@ -45,15 +46,32 @@ impl Book {
         (trades, batch, calls)
     }
 
-    /// Decides which trades of the oldest frozen batch, and of the backlog, settle. It changes nothing.
-    pub fn compute_close(
+    /// Returns the oldest frozen batch.
+    pub fn get_funding_batch(&self) -> &(BatchTrades, FrozenBatch) {
+        self.frozen.front().expect("a batch is funding")
+    }
+
+    /// See [`close_covered_batch`]. The previous batch must have settled.
+    pub fn compute_covered_close(
         &self,
+        cover: &dyn Cover,
+        parallelism: Parallelism,
+    ) -> Option<Close> {
+        close_covered_batch(&self.get_funding_batch().1, &self.backlog, cover, parallelism)
+    }
+
+    /// Decides which trades of the oldest frozen batch, and of the backlog, settle. The caller must
+    /// give the result to [`Self::record_close`] before any other change of the book.
+    pub fn compute_close(
+        &mut self,
         funding: &Funding,
+        prepared: Option<&Close>,
         parallelism: Parallelism,
         on_step: &mut dyn FnMut(Step),
-    ) -> (&BatchTrades, Close) {
-        let (trades, batch) = self.frozen.front().expect("a batch is funding");
-        (trades, close_batch(batch, &self.backlog, funding, None, parallelism, on_step))
+    ) -> Close {
+        let (_, batch) = self.frozen.front_mut().expect("a batch is funding");
+        self.backlog.move_recovered_trades(batch, funding, parallelism);
+        close_batch(batch, &self.backlog, funding, prepared, parallelism, on_step)
     }
 
     /// Returns the trades that the statements of `batch_id` list as cancelled, in ascending order. An
@@ -65,85 +83,40 @@ impl Book {
             .collect()
     }
 
-    /// Applies the result of [`Self::compute_close`], and returns the totals of the trades that become final.
-    pub fn apply_close(
-        &mut self,
+    /// Returns the totals of `cancelled`, and of the trades that `close` settles. Call it before
+    /// [`Self::record_close`].
+    pub fn sum_final_trades(
+        &self,
         close: &Close,
         cancelled: &[SubmittedTrade],
         parallelism: Parallelism,
     ) -> FinalTotals {
-        let (mut trades, batch) = self.frozen.pop_front().expect("a batch is funding");
-        let batch_id = trades.batch_id;
-        let shards = parallelism.map(0..SHARD_COUNT, |shard| {
-            let (mut finals, mut waiting) = (Vec::new(), Vec::new());
-            close.iter_settled(shard, &batch, &self.backlog).for_each(|eligible| {
-                let EligibleTrade { trade, age, is_submitted_by_buyer } = eligible;
-                finals.push(FinalTrade::new(&SubmittedTrade { trade, is_submitted_by_buyer }));
-                // A trade with this batch's age has joined it.
-                if age != batch_id && trades.find_locator(trade.number).is_none() {
-                    waiting.push(trade);
-                }
-            });
-            (finals, waiting)
+        let (_, batch) = self.get_funding_batch();
+        let shards = parallelism
+            .map(0..SHARD_COUNT, |shard| close.group_settled(shard, batch, &self.backlog));
+        let mut totals = map_members(parallelism, 0..batch.member_count(), |submitter, _| {
+            shards.iter().for_each(|shard| prefetch_line(shard.get(submitter), 0));
+            let mut row = Vec::new();
+            for trades in shards.iter().map(|shard| shard.get(submitter)) {
+                trades.iter().for_each(|trade| add_final_trade(&mut row, *trade));
+            }
+            row
         });
-        let (mut totals, mut waiting) = (Vec::new(), Vec::new());
-        for (finals, shard_waiting) in shards {
-            add_final_trades(&mut totals, &finals);
-            waiting.extend(shard_waiting);
+        for submitted in cancelled {
+            let [submitter, counterparty] = submitted.get_parties();
+            add_final_trade(
+                &mut totals[submitter.to_index()],
+                (counterparty, submitted.trade.amount),
+            );
         }
-        add_final_trades(&mut totals, &Vec::from_iter(cancelled.iter().map(FinalTrade::new)));
-        waiting.sort_unstable_by_key(|trade| trade.number);
-        waiting.iter().for_each(|trade| trades.add_trade(trade));
-        self.backlog.apply(&batch, close, parallelism);
-        self.closed = Some(trades);
-        FinalTotals { batch_id, totals }
-    }
-
-    /// Forgets the trades that the closed batch has settled, and `cancelled`.
-    pub fn remove_final_trades(&mut self, cancelled: &[SubmittedTrade]) {
-        for number in cancelled.iter().map(|submitted| submitted.trade.number) {
-            self.remove_parked(number);
-            self.records.remove(number);
-            self.cancelled.remove(&number);
-        }
-        let trades = self.closed.take().expect("a batch has closed");
-        let recent =
-            self.records.iter_from(TradeNumber::new(trades.batch_id, 0)).map(|(number, _)| number);
-        let recent = recent.take_while(|number| number.batch_id() == trades.batch_id);
-        let earlier = trades.iter_earlier().map(|(number, _)| number);
-        let instructed = recent.chain(earlier.filter(|number| self.records.get(*number).is_some()));
-        let settled: Vec<_> = instructed.filter(|number| !self.is_trade_pending(*number)).collect();
-        settled.into_iter().for_each(|number| _ = self.records.remove(number));
+        FinalTotals { batch_id: batch.batch_id(), totals }
     }
 }
 
-/// What a trade that becomes final frees of its agreement's limit.
-struct FinalTrade {
-    /// The submitter and its counterparty.
-    parties: [MemberId; 2],
-    amount: u64,
-}
-
-impl FinalTrade {
-    #[inline]
-    fn new(submitted: &SubmittedTrade) -> Self {
-        Self { parties: submitted.get_parties(), amount: submitted.trade.amount }
-    }
-}
-
-/// `totals` is that of [`FinalTotals`]. It exceeds the cache, so this loop does nothing else.
-fn add_final_trades(totals: &mut Vec<Vec<PairTotal>>, trades: &[FinalTrade]) {
-    const PREFETCH_DISTANCE: usize = 16;
-    for (index, &FinalTrade { parties: [submitter, counterparty], amount }) in
-        trades.iter().enumerate()
-    {
-        if let Some(later) = trades.get(index + PREFETCH_DISTANCE)
-            && let Some(row) = totals.get(later.parties[0].to_index())
-        {
-            prefetch_line(row, later.parties[1].to_index() * size_of::<PairTotal>());
-        }
-        let total = get_or_extend(get_or_extend(totals, submitter), counterparty);
-        total.trade_count += 1;
-        total.value += u128::from(amount);
-    }
+/// `row` is one submitter's part of [`FinalTotals`].
+#[inline]
+fn add_final_trade(row: &mut Vec<PairTotal>, (counterparty, amount): (MemberId, u64)) {
+    let total = get_or_extend(row, counterparty);
+    total.trade_count += 1;
+    total.value += u128::from(amount);
 }

@@ -1,0 +1,102 @@
+//! The trades of the batch whose funding has closed, until it settles.
+//!
+//! Applying a close to the backlog takes longer than certifying it. That work therefore waits until
+//! the statements are published, unless a command needs the backlog first. No result depends on when.
+
+use std::sync::Arc;
+
+use kairn_netting::{
+    Parallelism,
+    close::{Close, FrozenBatch},
+};
+use kairn_protocol::{AssetId, MemberId, TradeNumber};
+
+use super::{BatchTrades, Book};
+use crate::book_change::SubmittedTrade;
+
+#[derive(Clone, Debug)]
+pub(super) struct ClosedTrades {
+    /// It still lists the trades that the close rolls.
+    trades: BatchTrades,
+    close: Arc<Close>,
+    parallelism: Parallelism,
+    unapplied: Option<UnappliedChanges>,
+}
+
+/// What the backlog does not have yet.
+#[derive(Clone, Debug)]
+struct UnappliedChanges {
+    batch: Arc<FrozenBatch>,
+    /// The covers that changed after the close. `None` stands for all assets of the member.
+    cover_changes: Vec<(MemberId, Option<AssetId>)>,
+}
+
+impl ClosedTrades {
+    /// Returns the buyer and the seller of a trade that was in the batch, or that the close changed.
+    pub fn find_parties(&self, number: TradeNumber) -> Option<[MemberId; 2]> {
+        let parties = self.trades.find_locator(number).map(|it| [it.buyer, it.seller]);
+        parties.or_else(|| self.close.find_change(number).map(|it| [it.buyer, it.seller]))
+    }
+}
+
+impl Book {
+    /// Records `close`, which must be that of the oldest frozen batch.
+    pub fn record_close(&mut self, close: Close, parallelism: Parallelism) {
+        let (trades, batch) = self.frozen.pop_front().expect("a batch is funding");
+        let unapplied =
+            Some(UnappliedChanges { batch: Arc::new(batch), cover_changes: Vec::new() });
+        self.closed = Some(ClosedTrades { trades, close: Arc::new(close), parallelism, unapplied });
+    }
+
+    /// See [`kairn_netting::close::Backlog::note_cover_change`].
+    pub fn note_cover_change(&mut self, member: MemberId, asset: AssetId) {
+        self.note_change(member, Some(asset));
+    }
+
+    /// Like [`Self::note_cover_change`], for all assets.
+    pub fn note_member_change(&mut self, member: MemberId) {
+        self.note_change(member, None);
+    }
+
+    fn note_change(&mut self, member: MemberId, asset: Option<AssetId>) {
+        match (self.closed.as_mut().and_then(|closed| closed.unapplied.as_mut()), asset) {
+            (Some(unapplied), _) => unapplied.cover_changes.push((member, asset)),
+            (None, Some(asset)) => self.backlog.note_cover_change(member, asset),
+            (None, None) => self.backlog.note_member_change(member),
+        }
+    }
+
+    /// Applies the closed batch to the backlog, unless that has been done.
+    pub(super) fn update_backlog(&mut self) {
+        let Some(closed) = &mut self.closed else { return };
+        let Some(UnappliedChanges { batch, cover_changes }) = closed.unapplied.take() else {
+            return;
+        };
+        self.backlog.apply(&batch, &closed.close, closed.parallelism);
+        cover_changes.into_iter().for_each(|(member, asset)| self.note_change(member, asset));
+    }
+
+    /// Forgets the trades that the closed batch has settled, and `cancelled`.
+    pub fn remove_final_trades(&mut self, cancelled: &[SubmittedTrade]) {
+        for number in cancelled.iter().map(|submitted| submitted.trade.number) {
+            self.remove_parked(number);
+            self.records.remove(number);
+            self.cancelled.remove(&number);
+        }
+        self.update_backlog();
+        let ClosedTrades { trades, close, parallelism, .. } =
+            self.closed.take().expect("a batch has closed");
+        let has_records = |number: &TradeNumber| self.records.get(*number).is_some();
+        let changed = parallelism.map(&close.shards, |shard| {
+            let settled = shard.all_changes.iter().filter(|change| change.blocker.is_none());
+            Vec::from_iter(settled.map(|change| change.number).filter(has_records))
+        });
+        let recent =
+            self.records.iter_from(TradeNumber::new(trades.batch_id, 0)).map(|(number, _)| number);
+        let recent = recent.take_while(|number| number.batch_id() == trades.batch_id);
+        let earlier = trades.iter_earlier().map(|(number, _)| number).filter(has_records);
+        let instructed = recent.chain(earlier).chain(changed.into_iter().flatten());
+        let settled: Vec<_> = instructed.filter(|number| !self.is_trade_pending(*number)).collect();
+        settled.into_iter().for_each(|number| _ = self.records.remove(number));
+    }
+}

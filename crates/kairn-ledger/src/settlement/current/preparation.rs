@@ -1,0 +1,97 @@
+//! Does the work of `CloseFunding` while members answer the funding call, if no trade waits and the
+//! balances suffice for the whole batch. It is a cache, and changes no result.
+//!
+//! Otherwise the result depends on each cap and deposit up to `CloseFunding`, so it is not prepared.
+//! `journal/close.md` has the measurements.
+
+use kairn_netting::{Cover, Parallelism, close::Close};
+use kairn_protocol::{AssetId, MemberId};
+
+use super::{
+    CurrentSettlement,
+    statements::{PreparedStatement, StatementInputs},
+};
+use crate::{member_table::map_members, settlement::cover::BatchCover};
+
+/// What has been prepared for the oldest frozen batch.
+#[derive(Debug, Default)]
+pub(super) enum Preparation {
+    #[default]
+    NotStarted,
+    /// A trade waits, or a balance is too low.
+    Impossible,
+    /// The statements are by member, and empty until the next step.
+    Covered(Box<Close>, Vec<PreparedStatement>),
+}
+
+impl Preparation {
+    pub fn get_close(&self) -> Option<&Close> {
+        if let Self::Covered(close, _) = self { Some(close) } else { None }
+    }
+}
+
+/// A clone starts again.
+impl Clone for Preparation {
+    fn clone(&self) -> Self {
+        Self::NotStarted
+    }
+}
+
+impl CurrentSettlement {
+    /// See [`crate::Settlement::prepare_close`].
+    pub fn prepare_close(&mut self) -> bool {
+        let Some(batch_id) = self.get_funding_batch() else { return false };
+        let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
+        let ((trades, frozen), accounts) = (self.book.get_funding_batch(), &self.register.accounts);
+        match &mut self.preparation {
+            Preparation::NotStarted => {
+                let get_balance = |member: MemberId, asset: AssetId| {
+                    accounts[member.to_index()].balances.get(asset)
+                };
+                self.preparation = match self.book.compute_covered_close(&get_balance, parallelism)
+                {
+                    Some(close) => Preparation::Covered(Box::new(close), Vec::new()),
+                    None => Preparation::Impossible,
+                };
+            }
+            Preparation::Covered(close, statements) if statements.len() < frozen.member_count() => {
+                let batch = &self.open_batches[0];
+                let inputs = StatementInputs {
+                    batch,
+                    trades,
+                    close,
+                    cancelled: &self.book.list_cancelled_trades(batch_id),
+                    cover: &BatchCover { accounts, caps: &batch.caps },
+                    members: &self.members,
+                };
+                match inputs.prepare_statements(parallelism) {
+                    Some(prepared) => *statements = prepared,
+                    None => self.preparation = Preparation::Impossible,
+                }
+            }
+            _ if !frozen.has_leg_count() => _ = frozen.count_legs(parallelism),
+            _ => return false,
+        }
+        true
+    }
+}
+
+/// Returns whether `close`, which was prepared with `statements`, is the result of a batch that now has
+/// `trade_count` trades and `cover`.
+pub(super) fn is_close_valid(
+    (close, statements): (&Close, &[PreparedStatement]),
+    trade_count: usize,
+    cover: &BatchCover,
+    parallelism: Parallelism,
+) -> bool {
+    let is_member_covered = |member, prepared: &PreparedStatement| {
+        let nets = prepared.get_nets();
+        prepared.is_funded(member, cover)
+            || nets
+                .iter()
+                .all(|&(asset, net)| net.min(0).unsigned_abs() <= cover.get_cover(member, asset))
+    };
+    close.counts.trade_count == trade_count as u64
+        && statements.len() == cover.caps.len()
+        && !map_members(parallelism, statements, is_member_covered).contains(&false)
+}
