@@ -8,7 +8,7 @@ use std::{
 use kairn_protocol::{
     AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Capability, Command, CommandStream,
     Digest, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey,
-    RequestVersion, Rules, TradeDate, TradeKey, TradeNumber, extend_movements_digest,
+    RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub(crate) enum AccountChange {
         is_disputing: bool,
     },
     IdRecordSet((TradeDate, TradeKey), Option<InstructionRecord>),
+    IdRejected(TradeDate, TradeId, MemberId),
+    SettlementResumed,
     /// The ledger no longer accepts the dates before this one.
     IdRecordsExpired(TradeDate),
     SequenceRecorded(u64),
@@ -121,6 +123,11 @@ pub(crate) struct CurrentAccount {
     pub records: Arc<BTreeMap<TradeNumber, InstructionRecord>>,
     /// Its records of ids that are not accepted yet.
     pub id_records: Arc<BTreeMap<(TradeDate, TradeKey), InstructionRecord>>,
+    /// See [`crate::Books::list_rejected_ids`]. Each has its counterparty.
+    pub rejected_ids: Arc<BTreeMap<(TradeDate, TradeKey), (TradeId, MemberId)>>,
+    /// After a loss of data, these last until settlement resumes, and until the member ends its recovery.
+    pub is_network_recovering: bool,
+    pub is_member_recovering: bool,
     pub default_agreement: AgreementLimit,
     /// The last `AvailabilityChanged` of each member. The activation makes each known member unavailable.
     pub availability: BTreeMap<MemberId, bool>,
@@ -237,7 +244,13 @@ impl Account {
                     None => records.remove(id),
                 };
             }
+            &AccountChange::IdRejected(date, trade_id, counterparty) => {
+                let ids = Arc::make_mut(&mut self.current.rejected_ids);
+                ids.insert((date, trade_id.compute_key()), (trade_id, counterparty));
+            }
+            AccountChange::SettlementResumed => self.current.is_network_recovering = false,
             AccountChange::IdRecordsExpired(floor) => {
+                Arc::make_mut(&mut self.current.rejected_ids).retain(|(date, _), _| date >= floor);
                 Arc::make_mut(&mut self.current.id_records).retain(|(date, _), _| date >= floor)
             }
             AccountChange::SequenceRecorded(sequence) => {
@@ -264,6 +277,8 @@ impl Account {
             }
             AccountChange::RequestKeysActivated => self.activate_request_keys(),
             AccountChange::PermissionsReset => {
+                (self.current.is_network_recovering, self.current.is_member_recovering) =
+                    (true, true);
                 self.agreements.values_mut().for_each(|limit| *limit = limit.to_matched());
                 // A sequence of node epoch 0 would mark a stop that the ledger lacks.
                 let sequence = self.extension.switch_sequence.max(NodeEpoch(1).claim_sequence());
@@ -330,7 +345,9 @@ impl Account {
                 self.apply_instruction(*trade, Instruction::Release, true)
             }
             Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
+            Command::FinishRecovery => self.current.is_member_recovering = false,
             Command::ReportFundingEnabled { is_enabled } => {
+                self.current.is_member_recovering &= !is_enabled;
                 self.set_funding_switch(*is_enabled, origin.version.0)
             }
             // A member that was admitted after the activation has no other sign of it.

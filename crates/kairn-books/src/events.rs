@@ -120,6 +120,9 @@ impl Books {
                 self.add_change(AccountChange::PermissionsReset)?;
                 update.has_funding_changed = true;
             }
+            Event::PauseChanged { is_paused: false } => {
+                self.add_change(AccountChange::SettlementResumed)?
+            }
             Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;

@@ -1,8 +1,9 @@
 //! The member's own instruction records, which the books update as the ledger does.
 
 use kairn_protocol::{
-    Instruction, InstructionOutcome, InstructionRecord, RequestVersion, TermsDigest, TradeDate,
-    TradeInstruction, TradeKey, TradeNumber, TradeReference,
+    Instruction, InstructionOutcome, InstructionRecord, MemberId, RequestVersion, TermsDigest,
+    TradeDate, TradeId, TradeInstruction, TradeKey, TradeNumber, TradeReference,
+    limits::MAX_MARKED_IDS,
 };
 
 use crate::{AccountChange, Books, BooksError};
@@ -27,6 +28,31 @@ impl Books {
     /// Returns what the member has asked, from rules 6, for an id that is not accepted yet.
     pub fn get_id_record(&self, date: TradeDate, key: TradeKey) -> Option<InstructionRecord> {
         self.account.current.id_records.get(&(date, key)).copied()
+    }
+
+    /// Returns the ids of the rows with `counterparty` that were rejected for an agreement or a suspension, either
+    /// after a loss of data or while they had an instruction. The member may submit those again.
+    pub fn list_rejected_ids(&self, counterparty: MemberId) -> Vec<(TradeDate, TradeId)> {
+        let ids = self.account.current.rejected_ids.iter().filter(|((date, key), (_, member))| {
+            *member == counterparty && self.find_pending_by_key(*date, *key).is_none()
+        });
+        ids.map(|((date, _), (trade_id, _))| (*date, *trade_id)).collect()
+    }
+
+    pub(crate) fn note_rejected_id(
+        &mut self,
+        date: TradeDate,
+        trade_id: TradeId,
+        counterparty: MemberId,
+    ) -> Result<(), BooksError> {
+        let current = &self.account.current;
+        let is_recovering = current.is_network_recovering || current.is_member_recovering;
+        if self.get_id_record(date, trade_id.compute_key()).is_some()
+            || is_recovering && current.rejected_ids.len() < MAX_MARKED_IDS
+        {
+            self.add_change(AccountChange::IdRejected(date, trade_id, counterparty))?;
+        }
+        Ok(())
     }
 
     /// Returns the digest with which a release accepts the terms of a pending trade.

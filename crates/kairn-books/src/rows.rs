@@ -43,6 +43,18 @@ impl Books {
                 (Row::Terms(row), RowResult::Rejected(TradeRejection::ConflictingTerms)) => {
                     self.apply_conflict(group, &row)?
                 }
+                (
+                    Row::Terms(row),
+                    RowResult::Rejected(
+                        TradeRejection::NoAgreement
+                        | TradeRejection::AgreementLimitExceeded
+                        | TradeRejection::MemberSuspended,
+                    ),
+                ) => {
+                    if let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id) {
+                        self.note_rejected_id(group.trade_date, trade_id, row.terms.counterparty)?
+                    }
+                }
                 (_, RowResult::Rejected(_) | RowResult::Deferred(_)) => {}
                 (Row::Terms(row), RowResult::Accepted { number, is_unmatched }) => {
                     let trade = build_trade(group, &row, number, sequence)?;

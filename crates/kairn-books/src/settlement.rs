@@ -106,7 +106,8 @@ impl Books {
     fn expire_id_records(&mut self) -> Result<(), BooksError> {
         let retention_days = self.checkpoint.extension.settings.retention_days;
         let floor = TradeDate(self.checkpoint.date.0.saturating_sub(retention_days));
-        match self.account.current.id_records.keys().next() {
+        let current = &self.account.current;
+        match current.id_records.keys().take(1).chain(current.rejected_ids.keys().take(1)).min() {
             Some((date, _)) if *date < floor => {
                 self.add_change(AccountChange::IdRecordsExpired(floor))
             }

@@ -12,7 +12,9 @@ use super::{
     names::resolve_names,
     recovery::is_recovering,
     state::{ApiState, NETWORK_TIMEOUT},
-    trade_references::{parse_reference, resolve_references, select_counterparty_trades},
+    trade_references::{
+        parse_reference, resolve_references, select_counterparty_trades, select_rejected_trades,
+    },
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
 };
 
@@ -42,6 +44,7 @@ pub(super) async fn instruct_trades(
         InstructionKind::Release => Instruction::Release,
         InstructionKind::Cancel => Instruction::Cancel,
     };
+    let mut rejected_trades = Vec::new();
     let selection = match (&request.counterparty, &request.trades) {
         (Some(bic), None) => {
             let counterparty = resolve_names(&node, |names| names.find_member(bic)).await?;
@@ -53,7 +56,11 @@ pub(super) async fn instruct_trades(
                 .host
                 .order
                 .record_request(Topic::Selection { counterparty, is_cancellation }, &start)?;
-            select_counterparty_trades(&node, instruction, counterparty).await?
+            let selection = select_counterparty_trades(&node, instruction, counterparty).await?;
+            if !is_cancellation {
+                rejected_trades = select_rejected_trades(&node, counterparty).await;
+            }
+            selection
         }
         (None, Some(trades)) if trades.len() <= MAX_LISTED_TRADES => {
             let references =
@@ -72,7 +79,8 @@ pub(super) async fn instruct_trades(
     node.context().role.check_active()?;
     let holds_incomplete =
         instruction == Instruction::Cancel && is_recovering(&state, &node).await?;
-    let trades = Vec::from_iter(selection.iter().flatten().copied());
+    // The report omits the rejected trades, whose outcomes come last.
+    let trades = Vec::from_iter(selection.iter().flatten().copied().chain(rejected_trades));
     let outcomes = send_instructions(&node, (instruction, start), &trades).await?;
     if holds_incomplete {
         // See `commands::hold_incomplete_cancellation`.

@@ -258,6 +258,15 @@ pub(super) async fn select_counterparty_trades(
     Ok(node.scan_books(select).await)
 }
 
+/// See [`Books::list_rejected_ids`].
+pub(super) async fn select_rejected_trades(
+    node: &MemberNode,
+    counterparty: MemberId,
+) -> Vec<InstructedTrade> {
+    let ids = node.read_books(move |books| books.list_rejected_ids(counterparty)).await;
+    ids.into_iter().map(|(trade_date, trade_id)| InstructedTrade { trade_date, trade_id }).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use kairn_protocol::{Query, encode};

@@ -55,10 +55,14 @@ async fn read_fails_until_the_books_show_a_confirmed_conflict_hold() {
     buyer.api.get_projection(None).await.unwrap();
 
     let stall = page_gate.write().await;
-    let results = buyer.api.submit_trades(&[fixture.create_trade("T", 2)]).await.unwrap();
+    let end_stall = async {
+        let error = wait_until(async || buyer.api.list_pending(None, 1).await.err()).await;
+        assert_eq!(get_error_code(Err::<(), _>(error)), "unavailable");
+        drop(stall);
+    };
+    let conflict = [fixture.create_trade("T", 2)];
+    let results = tokio::join!(buyer.api.submit_trades(&conflict), end_stall).0.unwrap();
     assert!(results[0].is_counterparty_trade_held);
-    assert_eq!(get_error_code(buyer.api.list_pending(None, 1).await), "unavailable");
-    drop(stall);
     let page = wait_until(async || buyer.api.list_pending(None, 1).await.ok()).await;
     assert!(page.trades[0].is_held);
 }

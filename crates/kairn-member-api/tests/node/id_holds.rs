@@ -1,7 +1,7 @@
 //! Holds and releases of trades that are still queued.
 
-use kairn_member_api::types::TradeState;
-use kairn_protocol::{Command, MemberId, Parameters, Query};
+use kairn_member_api::types::{TradeRequest, TradeState};
+use kairn_protocol::{Command, Event, MemberId, Parameters, Query, TradeReference, decode_events};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 
@@ -135,13 +135,19 @@ async fn start_gated_buyer(fixture: &ProcessFixture) -> (MemberProcess, QueryGat
     (buyer, query_gate)
 }
 
-/// Sends a bulk instruction, and runs `step` between its marks and its search for accepted ids.
+/// Sends an instruction for a counterparty, and runs `step` after the node has listed its queued trades.
 async fn instruct_around_step(
     gated_buyer: (&MemberProcess, &QueryGate),
     request: Value,
     step: impl Future<Output = ()>,
 ) -> Value {
-    instruct_around_query(gated_buyer, request, is_id_search, step).await
+    // The request's second query of the log's end follows that list.
+    let mut query_count = 0;
+    let is_delayed = |query: &Query| {
+        query_count += usize::from(matches!(query, Query::Identity));
+        query_count == 2
+    };
+    instruct_around_query(gated_buyer, request, is_delayed, step).await
 }
 
 fn is_id_search(query: &Query) -> bool {
@@ -187,54 +193,41 @@ async fn bulk_release_that_lets_a_queued_trade_settle_counts_as_applied() {
     let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
     let (buyer, query_gate) = start_gated_buyer(&fixture).await;
     confirm_request(&buyer, "commands", build_request("hold", "T")).await;
-    let trades = [json!({ "trade_id": "T", "trade_date": fixture.date.to_string() })];
-    let request = json!({ "instruction": "release", "trades": trades });
-    let settle_trade = async {
+    let request = json!({ "instruction": "release", "trades": [{ "trade_id": "T" }] });
+    let acceptance = async {
         accept_queued_trades(&fixture, &buyer).await;
         let resumption = Command::SetPaused { is_paused: false };
         fixture.connect("operator").execute(&resumption).await.unwrap();
-        wait_for_state(&buyer.api, "T", TradeState::Settled).await;
     };
-    let report = instruct_around_step((&buyer, &query_gate), request, settle_trade).await;
+    let report =
+        instruct_around_query((&buyer, &query_gate), request, is_id_search, acceptance).await;
     assert_eq!([&report["applied_count"], &report["failed_count"]], [1, 0], "{report}");
+    wait_for_state(&buyer.api, "T", TradeState::Settled).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn release_for_a_counterparty_counts_each_released_trade() {
-    for is_after_marks in [false, true] {
-        // The request's second wait for the books follows its list of queued trades, and precedes the marks.
-        let mut wait_count = 0;
-        let is_delayed = |query: &Query| match is_after_marks {
-            true => is_id_search(query),
-            false => {
-                wait_count += usize::from(matches!(query, Query::Identity));
-                wait_count == 2
-            }
-        };
-        let fixture = ProcessFixture::start_today().await;
-        let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
-        let (buyer, query_gate) = start_gated_buyer(&fixture).await;
-        let [hold, release] = ["hold", "release"]
-            .map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
-        confirm_request(&buyer, "instructions", hold).await;
-        let run_batch = async {
-            accept_queued_trades(&fixture, &buyer).await;
-            let operator = fixture.connect("operator");
-            let get_pipeline = async || operator.get_status().await.unwrap().pipeline;
-            let last_batch = get_pipeline().await.last_frozen.next().next();
-            operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
-            // It adds no trade, so the counts also hold if the request continues earlier.
-            wait_until(async || (get_pipeline().await.last_settled >= last_batch).then_some(()))
-                .await;
-        };
-        let report =
-            instruct_around_query((&buyer, &query_gate), release, is_delayed, run_batch).await;
-        assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
-        // Nobody cancels, so both have then settled. Unlike a look-up, this needs no read of history.
-        let count_pending =
-            async || buyer.api.list_pending(None, 1).await.ok().map(|it| it.total_count);
-        wait_until(async || (count_pending().await? == 0).then_some(())).await;
-    }
+    let fixture = ProcessFixture::start_today().await;
+    let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    let [hold, release] =
+        ["hold", "release"].map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
+    confirm_request(&buyer, "instructions", hold).await;
+    let run_batch = async {
+        accept_queued_trades(&fixture, &buyer).await;
+        let operator = fixture.connect("operator");
+        let get_pipeline = async || operator.get_status().await.unwrap().pipeline;
+        let last_batch = get_pipeline().await.last_frozen.next().next();
+        operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+        // It adds no trade, so the counts also hold if the request continues earlier.
+        wait_until(async || (get_pipeline().await.last_settled >= last_batch).then_some(())).await;
+    };
+    let report = instruct_around_step((&buyer, &query_gate), release, run_batch).await;
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
+    // Nobody cancels, so both have then settled. Unlike a look-up, this needs no read of history.
+    let count_pending =
+        async || buyer.api.list_pending(None, 1).await.ok().map(|it| it.total_count);
+    wait_until(async || (count_pending().await? == 0).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -261,13 +254,77 @@ async fn release_for_a_counterparty_includes_a_rejected_row_that_is_accepted_mea
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn bulk_hold_of_pending_trades_does_not_wait_for_the_queued_ones() {
+async fn bulk_hold_instructs_the_pending_trades_before_the_queued_ones() {
     let fixture = ProcessFixture::start_today().await;
-    let (buyer, query_gate) = start_gated_buyer(&fixture).await;
+    let trade_ids = Vec::from_iter((0..5000).map(|index| format!("T{index}")));
+    let buyer = queue_during_pause(&fixture, &trade_ids).await;
     let request = json!({ "instruction": "hold", "counterparty": get_bic(SELLER) });
-    let check_hold = async { assert!(is_held(&buyer, "ACCEPTED").await) };
-    let report = instruct_around_step((&buyer, &query_gate), request, check_hold).await;
-    assert_eq!([&report["applied_count"], &report["failed_count"]], [2, 0], "{report}");
+    let report = confirm_request(&buyer, "instructions", request).await;
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [5001, 0], "{report}");
+    let mut stream = fixture.connect(&get_bic(BUYER)).subscribe(BUYER.into(), 0);
+    let first_item = loop {
+        let page = await_bounded(stream.next_page()).await.unwrap();
+        let mut items = decode_events(&page.frames).filter_map(|event| {
+            let Event::CommandRecorded(recorded) = event.unwrap().1 else { return None };
+            let Ok(Command::InstructTrades(items)) = recorded.command.decode_command() else {
+                return None;
+            };
+            Some(items[0].0)
+        });
+        if let Some(item) = items.next() {
+            break item;
+        }
+    };
+    assert!(matches!(first_item, TradeReference::Number(_)), "{first_item:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn release_for_a_counterparty_includes_a_row_that_was_rejected_while_held() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    let [hold, release] =
+        ["hold", "release"].map(|it| json!({ "instruction": it, "counterparty": get_bic(SELLER) }));
+    confirm_request(&buyer, "instructions", hold).await;
+    let operator = fixture.connect("operator");
+    let create_suspension = |is_suspended| Command::SetSuspended { member: SELLER, is_suspended };
+    operator.execute(&create_suspension(true)).await.unwrap();
+    accept_queued_trades(&fixture, &buyer).await;
+    operator.execute(&create_suspension(false)).await.unwrap();
+    assert_eq!(confirm_request(&buyer, "instructions", release).await["applied_count"], 1);
+    buyer.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    assert!(!is_held(&buyer, "T").await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn row_with_hold_is_held_from_its_acceptance_until_a_release() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["OTHER".to_owned()]).await;
+    let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    let trade = TradeRequest { hold: true, ..fixture.create_trade("T", 1) };
+    confirm_request(&buyer, "trades?timeout_ms=100", json!({ "trades": [trade] })).await;
+    let queued = buyer.api.list_queued().await.unwrap();
+    let file = String::from_utf8(kairn_member_api::format_trade_file(&queued)).unwrap();
+    let flags = Vec::from_iter(file.lines().filter_map(|line| line.rsplit(',').next()));
+    assert_eq!(flags, ["hold", "false", "true"]);
+    accept_queued_trades(&fixture, &buyer).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    wait_for_roll(&buyer.api, "T", "own_hold").await;
+    confirm_request(&buyer, "commands", build_request("release", "T")).await;
+    wait_for_state(&buyer.api, "T", TradeState::Settled).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancellation_right_after_a_failback_withdraws_a_queued_trade() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["SINGLE", "LISTED"].map(String::from)).await;
+    let standby = start_standby(&buyer).await;
+    standby.api.promote_node().await.unwrap();
+    buyer.api.promote_node().await.unwrap();
+    let result = confirm_request(&buyer, "commands", build_request("cancel", "SINGLE")).await;
+    assert_eq!(result["is_withdrawn"], true, "{result}");
+    let request = json!({ "instruction": "cancel", "trades": [{ "trade_id": "LISTED" }] });
+    assert_eq!(confirm_request(&buyer, "instructions", request).await["withdrawn_count"], 1);
+    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

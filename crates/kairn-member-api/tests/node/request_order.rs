@@ -134,7 +134,6 @@ async fn delayed_command_or_funding_setting_is_superseded_by_a_later_one() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue F288")]
 async fn delayed_revocation_leaves_a_later_increase() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
@@ -143,7 +142,8 @@ async fn delayed_revocation_leaves_a_later_increase() {
     let increase = json!({ "action": "authorise", "asset": "EUR", "amount": "9" });
     confirm_request(&buyer, "commands", increase).await;
     let (_, body) = send_request(delayed).await;
-    assert_ne!(body["revoked_amount"], "9", "known issue F288");
+    assert_eq!(body["revoked_amount"], "0");
+    assert_eq!(buyer.api.get_balances().await.unwrap().holdings[0].standing_cap, U64(9));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -185,41 +185,97 @@ async fn delayed_bulk_release_skips_the_trades_that_were_held_later() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn conflicting_row_that_is_queued_or_in_transit_undoes_no_release() {
+async fn conflicting_row_that_is_queued_in_transit_or_repeated_undoes_no_release() {
     let fixture = ProcessFixture::start_today().await;
     postpone_close(&fixture).await;
     let (buyer, seller) = fixture.start_members().await;
-    let operator = fixture.connect("operator");
-    let parameters = fixture.network.genesis.parameters.clone();
-    let set_batch_size = async |max_batch_trades| {
-        let command = Command::SetParameters(Parameters { max_batch_trades, ..parameters.clone() });
-        operator.execute(&command).await.unwrap();
-    };
     seller.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
     let conflict = json!({ "trades": [fixture.create_trade("T", 2)] });
+    let release = json!({ "action": "release", "trade_id": "T" });
     let in_transit = begin_request(&buyer, "trades", conflict.clone()).await;
-    // The refused trades fill the window, so the conflicting row has no sequence yet.
-    set_batch_size(1).await;
-    let trades =
-        Vec::from_iter((0..4096).map(|index| fixture.create_trade(&format!("F{index}"), 1)));
-    for body in [json!({ "trades": trades }), conflict] {
-        let response = confirm_request(&buyer, "trades?timeout_ms=100", body).await;
-        assert_eq!(response["results"][0]["status"], "queued");
-    }
-    let mut release = Box::pin(confirm_request(
-        &buyer,
-        "commands",
-        json!({ "action": "release", "trade_id": "T" }),
-    ));
-    let early_result = tokio::time::timeout(std::time::Duration::from_secs(1), &mut release).await;
-    set_batch_size(parameters.max_batch_trades).await;
-    if early_result.is_err() {
-        release.await;
-    }
+    let first_token =
+        in_transit.try_clone().unwrap().build().unwrap().headers()["Order-Token"].clone();
+    confirm_request(&buyer, "commands", release.clone()).await;
+    let (_, response) = send_request(in_transit).await;
+    assert_eq!(response["results"][0]["status"], "rejected");
+    assert!(
+        !is_held(&buyer, "T").await
+            && response["results"][0]["is_counterparty_trade_held"].is_null()
+    );
+
+    let buyer = MemberProcess::start(buyer.stop().await).await;
+    let repeat = begin_request(&buyer, "trades", conflict.clone()).await;
+    assert_eq!(
+        send_request(repeat.header("First-Order-Token", first_token)).await.0,
+        StatusCode::OK
+    );
+    assert!(!is_held(&buyer, "T").await);
+
+    let (buyer, reconnection) = fixture.spawn_disconnected(&buyer.stop().await).await;
+    wait_until(async || buyer.api.list_queued().await.ok()).await;
+    let response = confirm_request(&buyer, "trades?timeout_ms=0", conflict).await;
+    assert_eq!(response["results"][0]["status"], "queued");
+    reconnection.cancel();
+    buyer.wait_until_ready().await;
+    confirm_request(&buyer, "commands", release).await;
     wait_until(async || (buyer.api.list_queued().await.unwrap().total_count == 0).then_some(()))
         .await;
     assert!(!is_held(&buyer, "T").await);
-    assert_refused(in_transit, "stale_order_token").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_starts_during_an_outage_queues_and_lists_the_rows_with_known_names() {
+    let fixture = ProcessFixture::start_today().await;
+    let config = MemberProcess::start(fixture.create_config(BUYER)).await.stop().await;
+    let (buyer, reconnection) = fixture.spawn_disconnected(&config).await;
+    wait_until(async || buyer.api.list_queued().await.ok()).await;
+    let unlisted = TradeRequest { isin: "DE0007164600".to_owned(), ..fixture.create_trade("U", 1) };
+    let body = json!({ "trades": [unlisted, fixture.create_trade("T", 1)] });
+    let results = &confirm_request(&buyer, "trades?timeout_ms=0", body.clone()).await["results"];
+    assert_eq!([&results[0]["status"], &results[1]["status"]], ["unknown", "queued"]);
+    let queued = buyer.api.list_queued().await.unwrap();
+    assert_eq!(json!(queued.trades), json!([fixture.create_trade("T", 1)]));
+    reconnection.cancel();
+    buyer.wait_until_ready().await;
+    let results = &confirm_request(&buyer, "trades", body).await["results"];
+    assert_eq!([&results[0]["status"], &results[1]["status"]], ["rejected", "duplicate"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn default_agreement_covers_a_later_member_and_no_delayed_request_undoes_it() {
+    let (fixture, third) = (ProcessFixture::start_today().await, kairn_protocol::MemberId(2));
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let [revocation, grant] = ["revoked", "unlimited"]
+        .map(|limit| json!({ "action": "set_default_agreement", "limit": limit }));
+    let delayed = begin_request(&buyer, "commands", revocation).await;
+    confirm_request(&buyer, "commands", grant).await;
+    assert_refused(delayed, "superseded").await;
+    fixture
+        .connect("operator")
+        .execute(&Command::AdmitMembers(vec![create_admission(third)]))
+        .await
+        .unwrap();
+    let newcomer = MemberProcess::start(fixture.create_config(third)).await;
+    let submit_trade = async |trade_id| {
+        let trade = TradeRequest { seller: get_bic(third), ..fixture.create_trade(trade_id, 1) };
+        newcomer.api.submit_trades(&[trade]).await.unwrap()[0].status
+    };
+    assert_eq!(submit_trade("T1").await, SubmissionStatus::Accepted);
+    wait_for_roll(&buyer.api, "T1", "own_unmatched").await;
+
+    let agreements = [json!({ "submitter": get_bic(third), "limit": "revoked" })];
+    confirm_request(
+        &buyer,
+        "commands",
+        json!({ "action": "set_agreements", "agreements": agreements }),
+    )
+    .await;
+    assert_eq!(submit_trade("T2").await, SubmissionStatus::Rejected);
+    let expected = DefaultAgreement {
+        limit: AgreementLimitView::Unlimited,
+        revoked_submitters: vec![get_bic(third)],
+    };
+    assert_eq!(buyer.api.get_default_agreement().await.unwrap(), expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -19,8 +19,8 @@ async fn check_searched_dates(ledger_offset_days: i64) {
     let collect_dates = async {
         let mut dates = Vec::new();
         while let Some((query, _)) = queries.recv().await {
-            if let Query::Trade { trade_date: TradeDate(day), .. } = query {
-                dates.push(day);
+            if let Query::TradeDates { trade_dates, .. } = query {
+                dates.extend(trade_dates.iter().map(|date| date.0));
             }
         }
         dates
