@@ -1,6 +1,6 @@
 # F288: a delayed revocation takes a later increase of the standing cap
 
-Status: open
+Status: fixed
 
 **Found by** a model that read the order of requests against the guarantees.
 
@@ -11,4 +11,6 @@ Status: open
 **What failed.** An increase was made to supersede the revocations that began before it, as a release supersedes a hold. That was undone, because it caused [F313](bug-F313-rejected-increase-supersedes-revocation.md): the refused revocation left the whole earlier cap in place,
 and the member was debited under it. This bug only makes trades wait. A right fix revokes the earlier cap and keeps the later increase, which needs a new ledger command.
 
-**Test.** `delayed_revocation_leaves_a_later_increase` (kairn-member).
+**Fix.** Under [rules 6](rules-6.md#instructions) the ledger keeps a cap's increases by version, and a revocation takes only the earlier ones.
+
+**Test.** `delayed_revocation_leaves_a_later_increase` (kairn-member-api).

@@ -1,6 +1,6 @@
 # F308: `wait_for_settlement` raises `NotFoundError` when a long-pending trade settles
 
-Status: open
+Status: fixed
 
 A model testing the Python client found it. Minor.
 
@@ -15,7 +15,8 @@ It showed in every run under rules 4, and a trade of two days passes. By `docs/c
 **Proposed fix.** In `wait_for_settlement`, if a trade that it has seen pending gets 404, read its outcome from the statement of the batches since then. At least raise an error that says
 that the trade has settled or been cancelled, and document the limit in `docs/python.md`.
 
-**What was done.** The error now says that the trade is no longer pending, and that the statement has its outcome. The call still raises it. Reading the outcome in the client would repeat the books' logic,
-and the node has no index from an expired id to its batch.
+**First attempt.** The error said that the trade was no longer pending. Reading the outcome in the client would have repeated the books' logic.
 
-**Tests.** `tests/known_issues/test_wait_for_expired_trade.py`, and `test_wait_reports_a_pending_trade_that_is_no_longer_found` for the message.
+**Fix.** The books keep each trade that became final when its date had nearly left the ledger's index, until the retention window has passed its finality. A look-up asks them after the ledger.
+
+**Test.** `tests/regressions/test_wait_for_expired_trade.py`.

@@ -129,6 +129,8 @@ def test_lost_majority_shows_with_the_queued_trades(network, page, tmp_path):
     assert network.submit_trade(timeout_ms=500) == "queued"
     network.open_page(page, MEMBER)
     expect(page.locator("#queued")).to_contain_text(TRADE_ID)
+    expect(page.locator("section:has(#queued)")).to_have_css("opacity", "1")
+    expect(page.locator("section:has(#pending)")).not_to_have_css("opacity", "1")
     page.screenshot(path=tmp_path / "member.png")
     empty_file = tmp_path / "empty.csv"
     empty_file.write_text("trade_id,buyer,seller,isin,quantity,amount")

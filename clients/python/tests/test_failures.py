@@ -153,24 +153,3 @@ def test_plain_http_is_refused_beyond_loopback():
 def test_malformed_trade_is_refused_at_construction(build_trade, changes):
     with pytest.raises((TypeError, ValueError), match=next(iter(changes))):
         build_trade(**changes)
-
-
-def test_wait_reports_a_pending_trade_that_is_no_longer_found(proxy):
-    today = datetime.now(UTC).date()
-    pending = {
-        "trade_id": "T1",
-        "trade_date": str(today),
-        "trade_number": 1,
-        "buyer": "KAAADEFF",
-        "seller": "KAABDEFF",
-        "status": "pending",
-        "acknowledged_batch": 1,
-        "final_batch": None,
-        "pending": None,
-    }
-    not_found = (404, {"code": "not_found", "message": "injected"})
-    proxy.faults += [not_found, (200, pending), not_found]
-    with proxy.connect() as client:
-        for message in ("injected", "no longer pending"):
-            with pytest.raises(kairn.NotFoundError, match=message):
-                client.wait_for_settlement("T1", today)

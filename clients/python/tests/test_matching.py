@@ -88,3 +88,30 @@ def test_conflicting_submission_holds_the_trade_while_paused(cluster, buyer, sel
         assert text in events
     buyer.release_trade(theirs.trade_id, theirs.trade_date)
     buyer.wait_for_settlement(theirs.trade_id, theirs.trade_date)
+
+
+def test_default_agreement_is_set_and_listed(cluster, buyer):
+    assert buyer.get_default_agreement() == kairn.DefaultAgreement("revoked", [])
+    buyer.set_default_agreement(5)
+    buyer.set_agreements({SELLER: "revoked"})
+    assert buyer.get_default_agreement() == kairn.DefaultAgreement(5, [SELLER])
+    expected = f"default agreement: unlimited, matched; revoked for {SELLER}"
+    for arguments in (["--default", "unlimited"], []):
+        assert expected in cluster.run_command("agreements", *arguments, "--as=KAAADEFF")
+    buyer.set_default_agreement("revoked")
+
+
+@pytest.mark.parametrize("interface", ["python", "file"])
+def test_trade_that_is_submitted_on_hold_settles_after_its_release(
+    cluster, buyer, create_trade, tmp_path, interface
+):
+    trade = msgspec.structs.replace(create_trade(), hold=True)
+    if interface == "python":
+        buyer.submit_trade(trade)
+    else:
+        fields, path = msgspec.structs.asdict(trade), tmp_path / "trades.csv"
+        path.write_text(f"{','.join(fields)}\n{','.join(map(str, fields.values()))}\n")
+        cluster.run_command("submit", path, "--as=KAAADEFF")
+    assert wait_for_roll(buyer, trade).roll_reason == "own_hold"
+    buyer.release_trade(trade.trade_id, trade.trade_date)
+    buyer.wait_for_settlement(trade.trade_id, trade.trade_date)

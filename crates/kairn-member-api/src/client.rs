@@ -372,6 +372,11 @@ impl ApiClient {
         self.get(&["queued"], &()).await
     }
 
+    /// Returns the network's currency, also while the node starts during an outage.
+    pub async fn get_currency(&self) -> Result<String, ApiClientError> {
+        self.get(&["queued"], &[("limit", 0)]).await.map(|page: QueuedPage| page.currency)
+    }
+
     pub async fn list_events(
         &self,
         after: u128,

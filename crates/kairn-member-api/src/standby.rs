@@ -83,12 +83,6 @@ async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, A
         true => rows.len(),
         false => outbox.get_status().trade_count.max(limit),
     };
-    let ignoring = (0..).zip(&rows).filter(|(_, row)| row.ignores_conflict);
-    let page = QueuedPage {
-        trades: Vec::new(),
-        total_count: total_count as u64,
-        no_conflict_hold_indexes: ignoring.map(|(index, _)| index).collect(),
-    };
     // The node had these names when it took the rows, but a crash can lose the newest ones.
     let TradeIntake { member, directory, .. } = state.get_intake()?;
     let is_named = |NewRow { trade, .. }: &NewRow| {
@@ -101,6 +95,14 @@ async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, A
             let node = state.get_node()?;
             node.context().directory.refresh(node.client()).await?
         }
+    };
+    let ignoring = (0..).zip(&rows).filter(|(_, row)| row.ignores_conflict);
+    let page = QueuedPage {
+        trades: Vec::new(),
+        bic: Names::new(directory.clone(), member).get_bic(member),
+        currency: state.genesis.currency.clone(),
+        total_count: total_count as u64,
+        no_conflict_hold_indexes: ignoring.map(|(index, _)| index).collect(),
     };
     let jobs = stream::iter(rows).chunks(CHUNK_ITEMS).map(move |rows| {
         let (names, environment) =

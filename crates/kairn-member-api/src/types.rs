@@ -153,6 +153,11 @@ pub struct Promotion {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct QueuedPage {
     pub trades: Vec<TradeRequest>,
+    /// The member, as in `/v1/status`, which a node cannot serve until it has reached the network.
+    #[serde(default)]
+    pub bic: String,
+    #[serde(default)]
+    pub currency: String,
     pub total_count: u64,
     /// The indexes in `trades` of those that were submitted with `holds_conflicts=false`.
     pub no_conflict_hold_indexes: Vec<u64>,

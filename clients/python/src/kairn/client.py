@@ -22,7 +22,6 @@ from msgspec.structs import asdict, force_setattr
 from .combiner import RequestCombiner
 from .errors import (
     ApiError,
-    NotFoundError,
     OutcomeUnknownError,
     RejectedError,
     SettlementTimeoutError,
@@ -35,6 +34,7 @@ from .models import (
     AgreementLimit,
     AgreementMode,
     Balances,
+    DefaultAgreement,
     FundingCall,
     Instruction,
     InstructionReport,
@@ -87,7 +87,7 @@ class _QueuedPage:
     no_conflict_hold_indexes: frozenset[int]
 
 
-class _EncodedTrade(msgspec.Struct, gc=False):
+class _EncodedTrade(msgspec.Struct, gc=False, omit_defaults=True):
     trade_id: str
     trade_date: date
     buyer: str
@@ -95,6 +95,7 @@ class _EncodedTrade(msgspec.Struct, gc=False):
     isin: str
     quantity: str
     amount: str
+    hold: bool = False
 
 
 def _check_trade_fields(trade: object) -> None:
@@ -120,6 +121,7 @@ def _encode_trade(trade: Trade) -> _EncodedTrade:
         trade.isin,
         str(trade.quantity),
         str(trade.amount),
+        trade.hold,
     )
 
 
@@ -145,9 +147,13 @@ def _encode_limit(limit: AgreementLimit) -> object:
     return limit if isinstance(limit, str) else {"value": str(check_amount("limit", limit, 0))}
 
 
+def _decode_limit(item: dict[str, Any]) -> AgreementLimit:
+    limit: AgreementLimit | dict[str, str] = item["limit"]
+    return int(limit["value"]) if isinstance(limit, dict) else limit
+
+
 def _decode_agreement(item: dict[str, Any]) -> Agreement:
-    limit = int(item["limit"]["value"]) if isinstance(item["limit"], dict) else item["limit"]
-    return Agreement(item["submitter"], limit, item.get("mode", "trusted"))
+    return Agreement(item["submitter"], _decode_limit(item), item.get("mode", "trusted"))
 
 
 class MemberClient:
@@ -326,17 +332,8 @@ class MemberClient:
         Raises TradeCancelledError if it was cancelled. For many trades, use
         `follow_events`.
         """
-        for attempt_index, _ in enumerate(iterate_attempts(timeout_seconds)):
-            try:
-                details = self.get_trade(trade_id, trade_date)
-            except NotFoundError as error:
-                if attempt_index == 0:
-                    raise
-                raise NotFoundError(
-                    error.code,
-                    f"trade_id {trade_id!r} is no longer pending. If its trade_date has expired, "
-                    "it has settled or been cancelled, and the statement shows which",
-                ) from error
+        for _ in iterate_attempts(timeout_seconds):
+            details = self.get_trade(trade_id, trade_date)
             if details.status == "settled":
                 return details
             if details.status == "cancelled":
@@ -383,9 +380,15 @@ class MemberClient:
         """Return the limit of each agreement, by the submitter's BIC."""
         return {agreement.submitter: agreement.limit for agreement in self.list_agreements()}
 
-    def get_events(self, after: int, *, wait_seconds: float = 0.0) -> EventPage:
+    def get_default_agreement(self) -> DefaultAgreement:
+        item = decode_json(self._get("/v1/default-agreement"), dict[str, Any])
+        return DefaultAgreement(_decode_limit(item), item["revoked_submitters"])
+
+    def get_events(
+        self, after: int, *, wait_seconds: float = 0.0, limit: int | None = None
+    ) -> EventPage:
         """Return the next events. A page may be empty while its cursor advances."""
-        query = {"after": after, "wait_ms": round(1000 * wait_seconds)}
+        query = {"after": after, "wait_ms": round(1000 * wait_seconds), "limit": limit}
         timeout_seconds = self._timeout_seconds + wait_seconds
         response = self._transport.send_request("GET", "/v1/events", timeout_seconds, query=query)
         return decode_event_page(response)
@@ -547,6 +550,12 @@ class MemberClient:
         ]
         self._execute_command("set_agreements", idempotency_key, agreements=agreements)
 
+    def set_default_agreement(
+        self, limit: AgreementLimit, *, idempotency_key: str | None = None
+    ) -> None:
+        """Set the matched agreement with each member, present or future, that has no other."""
+        self._execute_command("set_default_agreement", idempotency_key, limit=_encode_limit(limit))
+
     def set_funding_enabled(self, is_enabled: bool) -> None:
         """Stop or resume the node's automatic answers to funding calls."""
         body = {"is_enabled": is_enabled}
@@ -555,14 +564,12 @@ class MemberClient:
     def promote_node(self, *, holds_released_trades: bool = False) -> int:
         """Make this node the member's active one, and return its node epoch.
 
-        If a trade in its outbox could hold one that was released since, the call raises `ApiError`
-        with the code `conflicts_with_release`, unless `holds_released_trades` is True.
+        `holds_released_trades` has no effect: a queued trade never undoes a later release.
         """
         response = self._transport.send_request(
             "POST",
             "/v1/promotion",
             self._timeout_seconds,
-            query={"holds_released_trades": "true" if holds_released_trades else None},
             order=OrderToken(is_for_promotion=True),
         )
         return int(decode_json(response, dict[str, Any])["node_epoch"])

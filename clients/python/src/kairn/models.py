@@ -56,6 +56,8 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
     isin: str
     quantity: int
     amount: int
+    # Whether the member holds the trade from its submission on. It is no term of the trade.
+    hold: bool = False
 
     def __post_init__(self) -> None:
         check_trade_id(self.trade_id)
@@ -63,6 +65,8 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
             raise TypeError(f"trade_date must be a datetime.date, not {self.trade_date!r}")
         check_amount("quantity", self.quantity)
         check_amount("amount", self.amount)
+        if type(self.hold) is not bool:
+            raise TypeError(f"hold must be a bool, not {self.hold!r}")
 
 
 class TradeResult(msgspec.Struct, frozen=True, gc=False):
@@ -172,6 +176,15 @@ class Agreement:
     submitter: str
     limit: AgreementLimit
     mode: AgreementMode
+
+
+@dataclass(frozen=True, slots=True)
+class DefaultAgreement:
+    """The matched agreement with each member for which this one has set none."""
+
+    # "revoked" if the member has no default agreement.
+    limit: AgreementLimit
+    revoked_submitters: list[str]
 
 
 @dataclass(frozen=True, slots=True)

@@ -190,9 +190,6 @@ class Transport:
                 if not order.is_renewable:
                     break
                 order.value, order.first_value = None, order.first_value or order.value
-            # Unlike an `ApiError`, this keeps the callers of a combined request from repeating it.
-            elif failure.code == "conflicts_with_release" and order.is_renewable:
-                raise OutcomeUnknownError(failure.message) from failure
             # The node gives this code to a write without a key only before it has changed anything.
             elif failure.code == "unavailable" and not is_repeatable:
                 continue

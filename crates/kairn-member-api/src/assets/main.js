@@ -167,13 +167,13 @@ function showPending(page, status) {
   showTable("pending", columns, page.trades, "No trade is pending.", page.total_count);
 }
 
-/** While the node can send, a trade is queued only for milliseconds, so the table is hidden. */
-async function showQueued(status) {
-  const isShown = status.problems.some(({ is_outage }) => is_outage);
-  const page = isShown ? await fetchJson(`v1/queued?limit=${MAX_ROW_COUNT}`) : { trades: [] };
-  document.getElementById("queued").parentElement.hidden = page.trades.length === 0;
+/** Returns whether any trade is queued. The outbox is current also in an outage, so its table is not greyed. */
+async function showQueued() {
+  const page = await fetchJson(`v1/queued?limit=${MAX_ROW_COUNT}`).catch(() => ({ trades: [] }));
   const rows = page.trades.map((trade) => ({ trade }));
-  showTable("queued", createTradeColumns(status), rows, "No trade is queued.", page.total_count);
+  document.getElementById("queued").parentElement.hidden = rows.length === 0;
+  showTable("queued", createTradeColumns(page), rows, "No trade is queued.", page.total_count);
+  return rows.length > 0;
 }
 
 function showAgreements(agreements, { currency }) {
@@ -208,7 +208,7 @@ async function showBatches(status) {
   shownBatchId = batches[0]?.batch_id;
 }
 
-async function refreshPage() {
+async function showBooks() {
   const paths = ["v1/status", "v1/balances", "v1/funding-calls", `v1/pending?limit=${MAX_ROW_COUNT}`, "v1/agreements"];
   // The projection needs the network, and the status says why that fails.
   const projectionRequest = fetchJson(`v1/projection?limit=${MAX_ROW_COUNT}`).catch(() => null);
@@ -220,8 +220,20 @@ async function refreshPage() {
   showBalances(holdings, status);
   showPending(page, status);
   showAgreements(agreements, status);
-  await Promise.all([showBatches(status), showQueued(status)]);
+  await showBatches(status);
   return { problems: status.problems, isLive: status.network_state !== "unreachable" };
+}
+
+/** A node that starts during an outage has no books to show, but may have queued trades. */
+async function refreshPage() {
+  const hasQueuedTrades = showQueued();
+  try {
+    return await showBooks();
+  } catch (error) {
+    if (!(await hasQueuedTrades)) throw error;
+    const message = `This node can list only its queued trades: ${error.message}. Retrying.`;
+    return { problems: [{ heading: "No data", is_outage: true, message }], isLive: false };
+  }
 }
 
 runPage(refreshPage, REFRESH_INTERVAL_MS, "api.token_file");

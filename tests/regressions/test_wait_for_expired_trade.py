@@ -4,12 +4,9 @@ import time
 from datetime import timedelta
 from threading import Timer
 
-from known_issue import check_promise, mark_known_issue
 from local_network import check_equal
 from msgspec.structs import replace
 from rolled_trade import DAY_MS, roll_trade, start_with_later_clock
-
-import kairn
 
 HOUR_MS = 3_600_000
 
@@ -49,17 +46,12 @@ def check_wait(network, monkeypatch, day_count):
     with network.connect_buyer() as buyer:
         assert buyer.get_trade(trade.trade_id, trade.trade_date).status == "pending"
         deposit.start()
-        try:
-            outcome = buyer.wait_for_settlement(trade.trade_id, trade.trade_date).status
-        except kairn.NotFoundError as error:
-            outcome = repr(error)
+        assert buyer.wait_for_settlement(trade.trade_id, trade.trade_date).status == "settled"
         deposit.join()
         network.wait_for_batches(2)
         assert buyer.get_status().pending_count == 0
-    check_promise(outcome == "settled", f"the trade settled during the wait, which gave {outcome}")
 
 
-@mark_known_issue("F308")
 def test_wait_returns_for_an_expired_trade(network, monkeypatch):
     check_wait(network, monkeypatch, day_count=9)
 
