@@ -11,4 +11,4 @@ A model testing the core suspected it, and another reproduced it on the in-memor
 **Why it is open.** Skipping copies changes a ledger result, and does not end the flood: a member with 16,384 pending trades gets the same rate by holding and releasing them in turn. That needs a quota on notices for each pair, which must never refuse a needed hold.
 Skipping copies would also weaken a promise: the counterparty is told of each instruction, and an `Instruct` has the same events as separate commands (`docs/commands.md`). So it was not built.
 
-**Test.** `instruction_that_repeats_a_trade_number_notifies_the_counterparty_once` (kairn-member) is expected to fail.
+**Test.** Under rules 6, a copy that changes nothing has no event, and the flood remains: `holds_and_releases_in_turn_do_not_flood_the_counterparty` (kairn-member) is expected to fail.

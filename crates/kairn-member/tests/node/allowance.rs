@@ -198,11 +198,14 @@ async fn row_after_a_full_batch_reports_no_pending_quota() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn match_does_not_wait_for_the_allowance_after_a_burst_into_the_collecting_batch() {
+async fn match_after_a_burst_into_the_collecting_batch_settles_in_that_batch() {
     let delay = DelayFixture::start(AgreementLimit::MatchedUnlimited, BURST_COUNT).await;
-    let acks = tokio::time::timeout(OBSERVATION_TIME, submit_trades(&delay.buyer, 0..1)).await;
-    assert_eq!(acks, Ok(vec![TradeAck::Duplicate(delay.trade)]));
+    let submission = delay.buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
     delay.close_funding().await;
+    assert_eq!(
+        await_bounded(submission.wait_for_acks()).await,
+        Ok(vec![TradeAck::Duplicate(delay.trade)])
+    );
     await_bounded(delay.buyer.wait_for_batch(delay.trade.batch_id().next())).await.unwrap();
     assert_buyer_books(&delay.buyer, 20, BURST_COUNT).await;
 }

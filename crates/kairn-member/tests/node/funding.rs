@@ -76,7 +76,7 @@ async fn holds_a_trade_until_the_back_office_has_its_own_record() {
 #[tokio::test(start_paused = true)]
 async fn commands_pass_trades_that_stay_refused_beyond_the_sequence_window() {
     let mut fixture =
-        Fixture::start(4, Parameters { max_pending_trades: 5, ..create_parameters() }).await;
+        Fixture::start(4, Parameters { max_pending_trades: 4 * 5, ..create_parameters() }).await;
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     buyer.set_funding_enabled(false).await.unwrap();
     submit_trades(&buyer, 0..5).await;

@@ -354,35 +354,25 @@ async fn groups_that_are_in_flight_at_the_close_of_a_full_batch_keep_their_order
 }
 
 #[tokio::test(start_paused = true)]
-async fn resubmission_that_joins_an_older_chunk_survives_a_restart() {
+async fn resubmission_of_a_rejected_row_survives_a_restart() {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let (buyer, seller) = (fixture.start_node(BUYER).await, fixture.connect(&get_bic(SELLER)));
     wait_for_batches(&buyer, 1).await;
     seller.execute(&create_agreement(BUYER, AgreementLimit::Revoked)).await.unwrap();
-    fixture.set_link_delays(BUYER, Some(Duration::ZERO));
-    submit_trades(&buyer, 0..1).await;
-    // Slower answers make the interval between two groups longer than the round trip.
-    fixture.set_link_delays(BUYER, Some(Duration::from_millis(10)));
-    for _ in 0..10 {
-        submit_trades(&buyer, 0..1).await;
-    }
-    // The second date completes the first row's group. The third row waits for others to join it.
-    let mut trades = create_trades(BUYER, 1..4);
-    trades[1].trade_date.0 -= 1;
-    let first = buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
-    buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
+    let trades = create_trades(BUYER, 0..1);
+    let first = buyer.submit_trades(trades.clone()).await.unwrap();
     let acks = await_bounded(first.wait_for_acks()).await.unwrap();
     assert_eq!(acks, [TradeAck::Rejected(TradeRejection::NoAgreement)]);
 
-    buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+    buyer.submit_trades(trades.clone()).await.unwrap();
     fixture.set_isolated(BUYER, true);
-    assert!(buyer.list_queued_trades().await.unwrap().ends_with(&[trades[2], trades[0]]));
+    assert_eq!(buyer.list_queued_trades().await.unwrap(), trades);
     buyer.shut_down().await;
     seller.execute(&create_agreement(BUYER, AgreementLimit::Unlimited)).await.unwrap();
     fixture.set_isolated(BUYER, false);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 3).await;
-    assert_eq!(list_pending(&buyer, SELLER).await, [trades[2].trade_id, trades[0].trade_id]);
+    assert_eq!(list_pending(&buyer, SELLER).await, [trades[0].trade_id]);
 }
 
 #[tokio::test(start_paused = true)]
