@@ -162,11 +162,7 @@ impl MemberNode {
         };
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
-        // The answers to the groups of an older outbox may be in the stream before the checkpoint.
-        let mut checkpoint = checkpoint.filter(|checkpoint| {
-            checkpoint.extension.outbox_end_index <= outbox.opening_end_index
-                || outbox.read(|state| state.count_rows()) == 0
-        });
+        let mut checkpoint = checkpoint.filter(|checkpoint| !outbox.is_older_than(checkpoint));
         let has_had_node = NodeEpoch::from_sequence(identity.next_sequence) > NodeEpoch(0);
         // Stored certificates and trades must be compared with the whole stream.
         let has_evidence = held.is_some() || outbox.opening_end_index > 0;

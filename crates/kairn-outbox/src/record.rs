@@ -9,7 +9,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    BatchId, DecodeError, RequestVersion, RowGroup, decode, encode, limits::MAX_GROUP_TRADES,
+    BatchId, DecodeError, LogIndex, RequestVersion, RowGroup, decode, encode,
+    limits::MAX_GROUP_TRADES,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub enum Record {
         confirmed: StreamSequences,
         acknowledged: Vec<(u64, BatchId)>,
     },
+    /// The earlier records reflect the member's stream up to this index.
+    Cursor(LogIndex),
     /// The earlier records of this format have everything that those of release 0.6.0 had.
     Converted,
 }
@@ -64,7 +67,7 @@ impl Record {
             + match self {
                 Self::Rows { serial_steps, .. } => serial_steps.len(),
                 Self::Evidence { acknowledged, .. } => acknowledged.len(),
-                Self::Answered { .. } | Self::Converted => 0,
+                Self::Answered { .. } | Self::Cursor(_) | Self::Converted => 0,
             }
     }
 }
@@ -94,6 +97,8 @@ pub struct RecoveredRecords {
     pub(crate) rows: BTreeMap<u64, StoredRow>,
     /// The rows of release 0.6.0, oldest first, unless they have been converted.
     pub unconverted_rows: Option<Vec<StoredRow>>,
+    /// See [`Record::Cursor`]. A checkpoint of the books after it may hide the result of a row.
+    pub cursor: Option<LogIndex>,
     pub(crate) next_serial: u64,
     pub(crate) confirmed: StreamSequences,
     pub(crate) acknowledged: BTreeMap<u64, BatchId>,
@@ -118,6 +123,7 @@ impl RecoveredRecords {
                 confirmed.into_iter().for_each(|it| raise_sequence(&mut self.confirmed, it));
                 self.acknowledged.extend(acknowledged);
             }
+            Record::Cursor(cursor) => self.cursor = Some(cursor),
             Record::Converted => {}
         }
     }
@@ -140,6 +146,8 @@ pub(crate) struct RecordWriter {
     pub answered_serials: Vec<u64>,
     pub acknowledged: Vec<(u64, BatchId)>,
     pub stored_confirmed: StreamSequences,
+    /// The cursor that the log must have, or 0, and whether it lacks that.
+    pub cursor: (LogIndex, bool),
     /// The number of `changed_rows` after which [`Record::Converted`] is due.
     pub unconverted_count: Option<usize>,
     pub live_indexes: Range<u64>,
@@ -165,7 +173,8 @@ impl RecordWriter {
             (self.rewrite, self.log_size) = (Some((self.live_indexes.end, 0)), 0);
             self.acknowledged =
                 evidence.groups.iter().map(|(key, it)| (*key, it.batch_id)).collect();
-            self.stored_confirmed = StreamSequences::default();
+            (self.stored_confirmed, self.cursor.1) =
+                (StreamSequences::default(), self.cursor.0 > 0);
         }
         let row_count = self.changed_rows.len().min(MAX_BATCH_ROWS);
         let mut handles = Vec::from_iter(self.changed_rows.drain(..row_count));
@@ -196,6 +205,7 @@ impl RecordWriter {
                 acknowledged: std::mem::take(&mut self.acknowledged),
             });
         }
+        records.extend(std::mem::take(&mut self.cursor.1).then_some(Record::Cursor(self.cursor.0)));
         self.unconverted_count =
             self.unconverted_count.map(|count| count.saturating_sub(row_count));
         records

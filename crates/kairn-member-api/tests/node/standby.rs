@@ -388,9 +388,10 @@ async fn active_node_answers_each_probe_of_one_page() {
     promoted.promote().await.unwrap();
     wait_for_batches(&promoted, 1).await;
     let (client, probe) = (fixture.connect(&get_bic(BUYER)), Command::Authorise(Vec::new()));
+    fixture.cluster.network.set_host_isolated("standby", true);
+    sleep(BATCH_INTERVAL).await;
     let next_sequence = client.get_identity().await.unwrap().next_sequence;
     let sequences = [next_sequence, next_sequence + 1];
-    fixture.cluster.network.set_host_isolated("standby", true);
     for sequence in sequences {
         client.execute_with_sequence(&probe, sequence).await.unwrap();
     }

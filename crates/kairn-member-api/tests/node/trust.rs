@@ -234,7 +234,8 @@ async fn running_and_restarted_nodes_stop_when_the_cluster_is_behind_a_certifica
     let mut fixture = Fixture::start(4, create_parameters()).await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     let backup = back_up_cluster(&fixture);
-    submit_trades(&buyer, 0..5).await;
+    // An acknowledgement of the buyer would reveal the loss before a certificate does.
+    submit_trades(&seller, 0..5).await;
     wait_for_batches(&buyer, 4).await;
     fixture.cut_power(buyer);
     restore_cluster(&mut fixture, backup);

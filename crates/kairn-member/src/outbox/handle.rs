@@ -9,12 +9,12 @@ use kairn_outbox::{
     Effect, NewRow, OutboxError, OutboxState, PreparedRows, RequestOrder, RequestStart, RowDelay,
     Submission,
 };
-use kairn_protocol::{Deferral, MemberId, TradeDate, TradeKey};
+use kairn_protocol::{Deferral, LogIndex, MemberId, TradeDate, TradeKey};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::OutboxFiles;
-use crate::{MemberError, disk::Disk, metrics::Metrics, role::SharedRole};
+use crate::{Checkpoint, MemberError, disk::Disk, metrics::Metrics, role::SharedRole};
 
 /// The most unsigned trades in the outbox, beyond which [`Outbox::submit_rows`] waits.
 pub const MAX_QUEUED_TRADES: usize = 5_000_000;
@@ -65,6 +65,8 @@ pub struct Outbox {
     disk: Arc<Disk>,
     /// The number of records that had ever been appended when the outbox was opened.
     pub(crate) opening_end_index: u64,
+    /// See [`kairn_outbox::RecoveredRecords::cursor`].
+    opening_cursor: Option<LogIndex>,
     /// Held for a whole flush. The flushes that wait for it then find their records written.
     files: Arc<tokio::sync::Mutex<OutboxFiles>>,
     /// Held while a submission waits for room, so that submissions keep their order.
@@ -85,9 +87,13 @@ impl Outbox {
     ) -> Result<Arc<Self>, MemberError> {
         let recover = move |disk: &Disk| {
             let (files, recovered) = OutboxFiles::open(disk)?;
-            Ok((OutboxState::new(member, order, recovered, files.log.get_range()), files))
+            Ok((
+                recovered.cursor,
+                OutboxState::new(member, order, recovered, files.log.get_range()),
+                files,
+            ))
         };
-        let (state, files) = disk.run(recover).await?;
+        let (opening_cursor, state, files) = disk.run(recover).await?;
         Ok(Arc::new(Self {
             shared: Mutex::new(Shared { state, wake_time: None }),
             role: Arc::default(),
@@ -95,6 +101,7 @@ impl Outbox {
             client: client.clone(),
             disk: disk.clone(),
             opening_end_index: files.log.get_range().end,
+            opening_cursor,
             files: Arc::new(files.into()),
             submission_lock: Default::default(),
             work_available: Notify::new(),
@@ -102,6 +109,14 @@ impl Outbox {
             flush_needed: Notify::new(),
             room_available: Notify::new(),
         }))
+    }
+
+    /// Returns whether the stream before `checkpoint` may have a result that the stored rows lack, as after a partial
+    /// copy of the directory. The outbox of release 0.6.0 has no cursor.
+    pub(crate) fn is_older_than(&self, checkpoint: &Checkpoint) -> bool {
+        let has_fewer_records = self.opening_end_index < checkpoint.extension.outbox_end_index;
+        self.opening_cursor.map_or(has_fewer_records, |cursor| cursor < checkpoint.cursor)
+            && self.read(OutboxState::count_rows) > 0
     }
 
     pub(crate) fn read<T>(&self, read: impl FnOnce(&OutboxState) -> T) -> T {

@@ -77,6 +77,8 @@ async fn slow_follower_does_not_delay_finality() {
     for replica in (1..=3).map(ReplicaId) {
         let mut fixture = start_network().await;
         restart_replica(&mut fixture, replica, create_thread_delay("settlement", 400));
+        // A member reads its events from a replica that serves when its node starts.
+        wait_for_settled_batch(&fixture.connect("operator"), BatchId::FIRST).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         wait_for_batches(&buyer, 1).await;
         let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };

@@ -135,6 +135,7 @@ impl OutboxState {
         state.evidence.confirmed = recovered.confirmed;
         state.evidence.answered = recovered.confirmed;
         state.writer.stored_confirmed = recovered.confirmed;
+        state.writer.cursor = (recovered.cursor.unwrap_or(0), false);
         for (&sequence, &batch_id) in &recovered.acknowledged {
             let group = AcknowledgedGroup { batch_id, outcome: None, is_in_stream: false };
             state.evidence.groups.insert(sequence, group);

@@ -97,6 +97,9 @@ impl OutboxState {
             self.evidence.note_recorded(sequence, outcome);
         }
         self.cursor = cursor;
+        if cursor > 0 && cursor != self.writer.cursor.0 {
+            self.writer.cursor = (cursor, true);
+        }
         self.takeover_index.take_if(|index| cursor >= *index);
         if matches!(self.phase, Phase::Active(_)) && self.takeover_index.is_none() {
             self.match_digests = None;

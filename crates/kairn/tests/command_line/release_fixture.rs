@@ -55,6 +55,18 @@ fn start_and_audit_replica(workspace: &mut Workspace, later_trade_count: u64) {
     assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
 }
 
+/// Activates the newest rules, which needs a few batches, while the member nodes wait. It then stops the batches.
+fn activate_rules(workspace: &mut Workspace) {
+    MEMBERS.iter().for_each(|bic| workspace.start_waiting_member(bic));
+    workspace.start_batches();
+    let activation = format!("operator activate-rules {}", kairn_protocol::RULES_VERSION);
+    workspace.wait_until(&activation, |it| it["is_active"] == true);
+    workspace.get_text("operator schedule --first-close 2100-01-01T00:00:00Z");
+    for bic in MEMBERS {
+        workspace.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
+    }
+}
+
 /// Compares the member's pending trades, events and statement with the answers of 0.6.0.
 fn check_recorded_answers(workspace: &Workspace, bic: &str) {
     let read_answer = |query: &str| read_json(workspace, &format!("answers/{bic}-{query}.json"));
