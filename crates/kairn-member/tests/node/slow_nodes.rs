@@ -86,11 +86,6 @@ async fn slow_follower_does_not_delay_finality() {
         let leader = seller.client().get_status().await.unwrap().leader.unwrap();
         let batch = seller.client().with_replica(leader).get_batch(trade.batch_id()).await;
         let finality_ms = batch.unwrap().unwrap().timings.unwrap().finality_ms;
-        println!(
-            "{replica} {leader} {finality_ms} {:?} {:?}",
-            buyer.client().get_submit_server(),
-            seller.client().get_submit_server()
-        );
         assert!(leader == replica || finality_ms < 200, "known issue K28: {finality_ms} ms");
     }
 }

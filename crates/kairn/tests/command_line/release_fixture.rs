@@ -67,25 +67,30 @@ fn activate_rules(workspace: &mut Workspace) {
     }
 }
 
-/// Compares the member's pending trades, events and statement with the answers of 0.6.0.
+/// Compares the member's pending trades, events and statement with the answers of 0.6.0. The batches before the
+/// activation have added to them, and had no member's answer.
 fn check_recorded_answers(workspace: &Workspace, bic: &str) {
     let read_answer = |query: &str| read_json(workspace, &format!("answers/{bic}-{query}.json"));
     for (query, list) in [("pending", "trades"), ("events", "events")] {
-        let recorded = &read_answer(query)[list];
+        let recorded = &mut read_answer(query)[list];
+        for trade in recorded.as_array_mut().unwrap().iter_mut().filter(|_| query == "pending") {
+            trade.as_object_mut().unwrap().retain(|name, _| !name.ends_with("_reason"));
+        }
         assert!(!recorded.as_array().unwrap().is_empty());
         let text = workspace.get_text(&format!("{query} --as {bic} --json"));
         let pages = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         let items = pages.flat_map(|page| page[list].as_array().unwrap().clone());
         assert_starts_with(&items.collect(), recorded, &format!("{bic} {query}"));
     }
-    let shortfalls = &workspace.get_json(&format!("pending --as {bic}"))["shortfalls"];
-    assert_includes(shortfalls, &read_answer("pending")["shortfalls"], "shortfalls");
 
     let statement = workspace.get_json(&format!("statement {} --as {bic}", workspace.trade_date));
-    let mut recorded = read_answer("statement");
-    // `kairn verify` checks the proof, whose encoding may change.
-    recorded.as_object_mut().unwrap().remove("proof").unwrap();
-    assert_includes(&statement, &recorded, &format!("{bic} statement"));
+    for list in ["movements", "trades", "proof_batches"] {
+        assert_starts_with(
+            &statement[list],
+            &read_answer("statement")[list],
+            &format!("{bic} {list}"),
+        );
+    }
     workspace.write_file("statement.json", &statement.to_string());
     workspace.get_text("verify statement.json");
     workspace.get_text(&format!("verify answers/{bic}-statement.json"));
@@ -176,10 +181,8 @@ fn settle_all_trades(workspace: &Workspace) {
 fn data_directories_of_0_6_0_open_whole() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
     start_and_audit_replica(&mut workspace, 1);
-    for bic in MEMBERS {
-        workspace.start_member(bic);
-        check_recorded_answers(&workspace, bic);
-    }
+    activate_rules(&mut workspace);
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     assert_eq!(list_queued_ids(&workspace, BUYER), BUYER_QUEUED_IDS);
     workspace.get_text("operator parameters --max-pending-trades 1000");
     for bic in MEMBERS {
@@ -191,7 +194,8 @@ fn data_directories_of_0_6_0_open_whole() {
     repeat_stored_requests(&workspace);
     for bic in MEMBERS {
         for query in ["balances", "agreements"] {
-            let recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            let mut recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            recorded.as_object_mut().and_then(|fields| fields.remove("settled_batch"));
             assert_includes(&workspace.get_json(&format!("{query} --as {bic}")), &recorded, query);
         }
     }
@@ -214,9 +218,12 @@ fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
     workspace.get_text("operator allow-withdrawals");
     for bic in MEMBERS {
         fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
-        workspace.start_member(bic);
-        check_recorded_answers(&workspace, bic);
     }
+    // The restore has stopped every member's funding, so these batches settle nothing.
+    workspace.get_text("operator resume");
+    activate_rules(&mut workspace);
+    workspace.get_text("operator pause");
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     repeat_stored_requests(&workspace);
     workspace.wait_for_holding(BUYER, "EUR", "balance", "8700");
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "0");

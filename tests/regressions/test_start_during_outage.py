@@ -1,10 +1,9 @@
 """A member node restarts while every replica is down."""
 
 import httpx
-from known_issue import check_promise, mark_known_issue
+from local_network import check_equal
 
 
-@mark_known_issue("F309")
 def test_node_that_starts_during_an_outage_queues_a_trade(network):
     network.wait_for_member(network.buyer)
     network.crash_nodes(*network.replicas)
@@ -18,4 +17,13 @@ def test_node_that_starts_during_an_outage_queues_a_trade(network):
         outcome = network.queue_trade(network.create_trade("T2"))
     except httpx.HTTPStatusError as error:
         outcome = error.response.text
-    check_promise(outcome == "queued", outcome)
+    assert outcome == "queued", outcome
+    network.crash_nodes(network.buyer_node)
+    network.start_nodes(network.buyer_node)
+    with network.connect_buyer() as buyer:
+        queued_trades = network.wait_for_check(buyer.list_queued_trades)
+        assert [trade.trade_id for trade in queued_trades] == ["T1", "T2"]
+        network.start_nodes(*network.replicas)
+        network.wait_for_member(network.buyer)
+        network.wait_for_check(lambda: check_equal("the outbox", buyer.list_queued_trades(), []))
+        assert buyer.wait_for_settlement("T2").status == "settled"

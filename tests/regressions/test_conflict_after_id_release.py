@@ -1,11 +1,9 @@
 """A trade is released by its id while its row is queued, and that row then conflicts."""
 
-from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 
 
-@mark_known_issue("F298")
-def test_queued_row_undoes_no_later_release_of_its_id(network):
+def test_release_of_an_id_accepts_no_terms_that_the_member_has_not_seen(network):
     trade = network.create_trade("T0")
     network.run_command("operator", "parameters", "--max-batch-trades=1")
     network.run_command("operator", "pause")
@@ -24,5 +22,6 @@ def test_queued_row_undoes_no_later_release_of_its_id(network):
         # The answer to this row follows the answer to each row in the outbox.
         buyer.submit_trade(network.create_trade("LAST"))
         buyer.get_projection()
-        is_held = buyer.get_trade(trade.trade_id).pending.is_held
-    check_promise(not is_held, "the earlier row held the trade after the release of its id")
+        assert buyer.get_trade(trade.trade_id).pending.is_held_for_conflict
+        buyer.release_trade(trade.trade_id, trade.trade_date)
+        assert not buyer.get_trade(trade.trade_id).pending.is_held

@@ -6,7 +6,6 @@ from contextlib import suppress
 from threading import Event
 
 import pytest
-from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 from running_network import KAIRN, Network, choose_first_port
 
@@ -45,7 +44,6 @@ def submit_heavy_load(network, bic, indexes, is_stopped):
                 )
 
 
-@mark_known_issue("F351", is_race=True)
 def test_light_member_gets_its_share_of_full_batches(network):
     disputed = network.create_trade("DISPUTED")
     with network.connect_buyer() as buyer, network.connect_member(network.seller) as seller:
@@ -69,4 +67,4 @@ def test_light_member_gets_its_share_of_full_batches(network):
                 queued_count = len(buyer.list_queued_trades())
         finally:
             is_stopped.set()
-    check_promise(queued_count == 0, f"{queued_count} rows wait after {BATCH_COUNT} batches")
+    assert queued_count == 0, f"{queued_count} rows wait after {BATCH_COUNT} batches"

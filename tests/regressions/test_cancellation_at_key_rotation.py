@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
-from known_issue import check_promise, mark_known_issue
 
 ATTEMPT_COUNT = 10
 
@@ -22,7 +21,6 @@ def cancel_during_rotation(network, client, trade):
     return cancellation.result()
 
 
-@mark_known_issue("F325", is_race=True)
 def test_withdrawal_of_a_queued_trade_waits_for_no_replaced_node(network):
     network.run_command("operator", "pause")
     network.run_command("operator", "parameters", "--max-batch-trades=1")
@@ -34,4 +32,4 @@ def test_withdrawal_of_a_queued_trade_waits_for_no_replaced_node(network):
         for index in range(ATTEMPT_COUNT):
             trade = network.create_trade(f"T{index}")
             response = cancel_during_rotation(network, client, trade)
-            check_promise(response.status_code != 504, response.text)
+            assert response.status_code != 504, response.text

@@ -1,7 +1,6 @@
 """A conflicting row waits in a node's outbox while another node of the member releases its trade."""
 
 import pytest
-from known_issue import check_promise, mark_known_issue
 from second_node import (
     SECOND_NODE,
     copy_node,
@@ -11,7 +10,7 @@ from second_node import (
 )
 
 
-@pytest.mark.parametrize("is_copy", [pytest.param(True, marks=mark_known_issue("F251")), False])
+@pytest.mark.parametrize("is_copy", [True, False])
 def test_returning_node_undoes_no_release_of_its_replacement(network, is_copy):
     network.stop_node(network.buyer_node)
     copy_node(network, *([] if is_copy else ["data*"]))
@@ -24,4 +23,4 @@ def test_returning_node_undoes_no_release_of_its_replacement(network, is_copy):
     with network.connect_buyer() as first:
         is_active = first.get_status().role == "active"
     is_undone = is_active and get_hold_state(network, trade)
-    check_promise(not is_undone, "the start of the first node held a trade after its release")
+    assert not is_undone, "the start of the first node held a trade after its release"

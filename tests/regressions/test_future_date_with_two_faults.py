@@ -3,7 +3,6 @@
 from datetime import timedelta
 
 import pytest
-from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
 from running_network import LIBFAKETIME
 
@@ -11,9 +10,7 @@ import kairn
 
 
 @pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")
-@pytest.mark.parametrize(
-    "is_replica_down", [pytest.param(True, marks=mark_known_issue("F227")), False]
-)
+@pytest.mark.parametrize("is_replica_down", [True, False])
 def test_future_date_delays_no_other_trade(network, monkeypatch, is_replica_down):
     network.stop_node("replicas/1")
     with monkeypatch.context() as patch:
@@ -39,4 +36,4 @@ def test_future_date_delays_no_other_trade(network, monkeypatch, is_replica_down
         try:
             buyer.submit_trade(later_trade)
         except kairn.OutcomeUnknownError as error:
-            check_promise(False, f"the future trade is {future_status}, and today's gets: {error}")
+            pytest.fail(f"the future trade is {future_status}, and today's gets: {error}")
