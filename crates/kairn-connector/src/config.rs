@@ -19,7 +19,7 @@ pub struct ConnectorConfig {
     pub accounts: Vec<String>,
     pub member: MemberApiConfig,
     /// Serves `/livez`, `/readyz` and `/metrics`.
-    pub monitoring: Option<ServerConfig<7400>>,
+    pub monitoring: Option<ServerConfig<7310>>,
     pub fix: Option<FixConfig>,
     pub iso20022: Option<DirectoryConfig>,
 }
@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn fix_needs_tls_and_passwords_unless_it_is_on_loopback() {
-        let address = "listen_address = '0.0.0.0:7401'\n";
+        let address = "listen_address = '0.0.0.0:7311'\n";
         let tls = "tls = { certificate_file = 'c', key_file = 'k' }\n";
         let open = "sessions = [{ comp_id = 'DESK' }]";
         let protected = "sessions = [{ comp_id = 'DESK', password_file = 'p' }]";
@@ -92,6 +92,7 @@ mod tests {
         for (table, expected) in [
             (format!("{address}{protected}"), "fix.tls is required"),
             (format!("{address}{tls}{open}"), "password_file is required"),
+            ("sessions = [{ comp_id = 'A', ignored_tags = [64] }]".to_owned(), "Kairn reads"),
             ("sessions = []".to_owned(), "fix.sessions is empty"),
             ("sessions = [{ comp_id = '../x' }]".to_owned(), "\"../x\" is not"),
             ("sessions = [{ comp_id = 'A' }, { comp_id = 'A' }]".to_owned(), "more than once"),

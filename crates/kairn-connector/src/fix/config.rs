@@ -10,6 +10,8 @@ use kairn_api::Validate;
 use kairn_http::TlsConfig;
 use serde::Deserialize;
 
+use super::tags::{TagUse, classify_tag};
+
 const MAX_COMP_ID_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -38,7 +40,7 @@ pub struct SessionConfig {
 }
 
 fn get_default_address() -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, 7401).into()
+    (Ipv4Addr::LOCALHOST, 7311).into()
 }
 
 impl FixConfig {
@@ -62,9 +64,13 @@ impl Validate for FixConfig {
         require_key("fix.tls", self.tls.is_some())?;
         check_comp_id(&self.comp_id)?;
         let mut comp_ids = HashSet::new();
-        for SessionConfig { comp_id, password_file, .. } in &self.sessions {
+        for SessionConfig { comp_id, password_file, ignored_tags } in &self.sessions {
             check_comp_id(comp_id)?;
             require_key(&format!("session {comp_id}: password_file"), password_file.is_some())?;
+            let is_read = |tag: &&u32| matches!(classify_tag(**tag), TagUse::Read(_));
+            if let Some(tag) = ignored_tags.iter().find(is_read) {
+                return Err(format!("session {comp_id}: ignored_tags has {tag}, which Kairn reads"));
+            }
             if !comp_ids.insert(comp_id) {
                 return Err(format!("fix.sessions has comp_id {comp_id} more than once"));
             }

@@ -132,10 +132,12 @@ impl Driver {
             .with_context(|| format!("cannot open {}", directory.display()))?;
         let mut pipeline = Pipeline::new(context, config.ignored_tags);
         store.get_unanswered().iter().for_each(|frame| pipeline.push_message(frame.clone()));
+        let unanswered_count = store.get_unanswered().len();
+        tracing::info!(session = config.comp_id, unanswered_count, "the session is recovered");
         let session = Session::new(
             (own_comp_id.to_owned(), config.comp_id.clone()),
             store.get_state().clone(),
-            store.get_unanswered().len(),
+            unanswered_count,
             Time { unix_ms: environment.get_time_ms(), monotonic_ms: 0 },
         );
         Ok(Self {
