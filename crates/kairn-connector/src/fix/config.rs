@@ -69,7 +69,9 @@ impl Validate for FixConfig {
             require_key(&format!("session {comp_id}: password_file"), password_file.is_some())?;
             let is_read = |tag: &&u32| matches!(classify_tag(**tag), TagUse::Read(_));
             if let Some(tag) = ignored_tags.iter().find(is_read) {
-                return Err(format!("session {comp_id}: ignored_tags has {tag}, which Kairn reads"));
+                return Err(format!(
+                    "session {comp_id}: ignored_tags has {tag}, which Kairn reads"
+                ));
             }
             if !comp_ids.insert(comp_id) {
                 return Err(format!("fix.sessions has comp_id {comp_id} more than once"));

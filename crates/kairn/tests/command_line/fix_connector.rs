@@ -1,4 +1,4 @@
-//! `kairn connector`, against a real QuickFIX initiator.
+//! `kairn connector`, against a real QuickFIX initiator, and `kairn submit --format fix`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
+
+use kairn_connector::fix::codec::write_frame;
 
 use crate::fixture::*;
 
@@ -209,4 +211,30 @@ fn trades_from_quickfix_settle_once_although_the_connector_is_killed_under_load(
     drop(initiator.process.stdin.take());
     initiator.wait_for_count("5", 1);
     assert_eq!(initiator.list_messages("3"), [""; 0]);
+}
+
+#[test]
+fn submitted_fix_file_applies_once_and_a_cut_one_not_at_all() {
+    let workspace = Workspace::start_trading_network("");
+    let date = workspace.trade_date.to_string().replace('-', "");
+    let format_report = |fields: &str| {
+        let body = format!(
+            "35=AE|49=DESK|56=KAIRN|34=1|52={date}-09:30:00|571=R|{fields}|48={ISIN}|22=4|32=1|\
+             75={date}|552=1|54=1|453=1|448={SELLER}|447=B|452=17|1=BOOK|15=EUR|118=0.10|"
+        );
+        let mut frame = Vec::new();
+        write_frame(&mut frame, body.replace('|', "\x01").as_bytes(), &[]);
+        String::from_utf8(frame).unwrap() + "\n"
+    };
+    let file = ["880=T1", "880=T2", "880=T2|487=1"].map(format_report).concat();
+    let submit = format!("submit --format fix trades.fix --account BOOK --as {BUYER}");
+    workspace.write_file("trades.fix", &file[..file.len() - 5]);
+    workspace.expect_error(&submit, 1, "nothing was submitted: trades.fix: message 3");
+    workspace.write_file("trades.fix", &file);
+    for expected in [[2, 0, 1], [0, 2, 1]] {
+        let report = workspace.get_json(&submit);
+        assert_eq!(["accepted", "duplicate", "cancel_requested"].map(|it| &report[it]), expected);
+    }
+    workspace.write_file("trades.fix", &format_report("880=T3|64=21000101"));
+    workspace.expect_error(&submit, 1, "1 of 1 messages were rejected");
 }

@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kairn_connector::{
-    FileError, InboundMessage, Instruction, Outcome, TradeMapper, execute_instructions, iso20022,
-    parse_account_id,
+    FileError, InboundMessage, Instruction, Outcome, TradeMapper, execute_instructions, fix,
+    iso20022, parse_account_id,
 };
 use kairn_member_api::ApiClient;
 use kairn_platform::Environment;
@@ -34,6 +34,8 @@ const MAX_LISTED_MESSAGES: usize = 20;
 pub enum MessageFormat {
     /// sese.023 and sese.020
     Iso20022,
+    /// FIX 4.4 TradeCaptureReport (AE)
+    Fix,
 }
 
 type Messages<'a> = Box<dyn Iterator<Item = Result<InboundMessage, FileError>> + 'a>;
@@ -43,6 +45,7 @@ impl MessageFormat {
         let input = BufReader::with_capacity(64 << 10, file);
         match self {
             Self::Iso20022 => Box::new(iso20022::read_messages(input, mapper, today)),
+            Self::Fix => Box::new(fix::read_messages(input, mapper, today)),
         }
     }
 }
