@@ -11,12 +11,19 @@ use std::{
 
 use kairn_connector::fix::codec::write_frame;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    iso20022::{
+        Directories, format_sale,
+        messages::{find_text, validate_messages},
+    },
+};
 
 const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/quickfix");
 const CONNECTOR: &str = "buyer-connector";
-const ROUND_COUNT: usize = 4;
-const TRADES_PER_ROUND: usize = 1500;
+const ROUND_COUNT: usize = 3;
+/// More than the pipe to the initiator holds, so that it is sending when the last ones are written.
+const TRADES_PER_ROUND: usize = 2000;
 const TRADE_COUNT: usize = ROUND_COUNT * TRADES_PER_ROUND;
 
 /// The buyer's back office.
@@ -113,24 +120,8 @@ fn wait_for_readiness(address: &str, expected_status: u16) {
     });
 }
 
-/// Starts the connector `name` of the member `bic`, whose configuration ends with `tables`.
-pub fn start_connector(workspace: &mut Workspace, name: &str, bic: &str, tables: &str) {
-    let member: toml::Table =
-        workspace.read_file(&format!("network/members/{bic}/member.toml")).parse().unwrap();
-    let [address, token_file] =
-        ["listen_address", "token_file"].map(|key| member["api"][key].as_str().unwrap());
-    let token_file = workspace.get_path(&format!("network/members/{bic}")).join(token_file);
-    fs::create_dir_all(workspace.get_path(&format!("network/{name}"))).unwrap();
-    let config = format!(
-        "data_directory = 'data'\n[member]\nurl = 'http://{address}'\n\
-         token_file = {token_file:?}\n{tables}"
-    );
-    workspace.write_file(&format!("network/{name}/connector.toml"), &config);
-    workspace.start_node(name, "connector");
-}
-
 #[test]
-fn trades_from_quickfix_settle_once_although_the_connector_is_killed_under_load() {
+fn trades_from_quickfix_and_sese_023_settle_once_although_both_connectors_are_killed() {
     if !Path::new("/usr/include/quickfix").exists() {
         return eprintln!("skipped: libquickfix-dev is not installed");
     }
@@ -143,20 +134,27 @@ fn trades_from_quickfix_settle_once_although_the_connector_is_killed_under_load(
         .unwrap();
     let mut workspace = Workspace::start_trading_network("");
     workspace.get_text(&format!("deposit {SELLER} {ISIN} {TRADE_COUNT}"));
+    workspace.get_text(&format!("deposit {BUYER} EUR {}", 10 * TRADE_COUNT));
+    workspace.get_text(&format!("agreements {BUYER} unlimited --mode matched --as {SELLER}"));
+    workspace.get_text(&format!("agreements {SELLER} unlimited --mode matched --as {BUYER}"));
+    let seller = Directories::start_connector(&mut workspace, SELLER);
     let (fix_address, monitoring_address) = (allocate_address(), allocate_address());
     let tables = format!(
         "[monitoring]\nlisten_address = '{monitoring_address}'\ntoken_file = 'token'\n\
          [fix]\nlisten_address = '{fix_address}'\ncomp_id = 'KAIRN'\n\
          sessions = [{{ comp_id = 'DESK', password_file = 'password' }}]"
     );
-    start_connector(&mut workspace, CONNECTOR, BUYER, &tables);
+    workspace.start_connector(CONNECTOR, BUYER, &tables);
     workspace.wait_for_log(CONNECTOR, "the FIX acceptor listens");
     wait_for_readiness(&monitoring_address, 200);
     assert!(compiler.wait().unwrap().success());
     fs::rename(build_directory.path().join("initiator"), workspace.get_path("initiator")).unwrap();
     let mut initiator = Initiator::start(&workspace, &fix_address);
+    let token = workspace.read_file(&format!("network/{CONNECTOR}/token"));
+    let fetch_metrics = || fetch_page(&monitoring_address, "/metrics", &token);
 
-    // Each round kills the connector in a burst, and sends the rest of that while it is down.
+    // Each round kills both connectors in a burst, and QuickFIX sends the rest of that meanwhile.
+    // In the last round the buyer's node is down too, so its connector has only unanswered reports.
     for round in 0..ROUND_COUNT {
         initiator.wait_for_count("A", round + 1);
         let is_node_down = round == ROUND_COUNT - 1;
@@ -164,18 +162,27 @@ fn trades_from_quickfix_settle_once_although_the_connector_is_killed_under_load(
             initiator.wait_for_count("AR", round * TRADES_PER_ROUND);
             workspace.kill_node(&format!("members/{BUYER}"));
         }
-        for offset in 0..TRADES_PER_ROUND {
-            let index = round * TRADES_PER_ROUND + offset;
-            initiator.send_report(&format!("R{index}"), &format!("T{index}"), 0, "0.01");
-            if offset == TRADES_PER_ROUND - 100 {
+        let indexes = round * TRADES_PER_ROUND..(round + 1) * TRADES_PER_ROUND;
+        let sales: String = (indexes.clone())
+            .map(|index| format_sale(&workspace, (&format!("S{index}"), &format!("T{index}"))))
+            .collect();
+        seller.send_file(&workspace, &format!("round-{round}"), &sales);
+        for index in indexes.clone() {
+            initiator.send_report(&format!("R{index}"), &format!("T{index}"), 0, "0.10");
+            if index == indexes.end - 100 {
                 if is_node_down {
                     wait_for_readiness(&monitoring_address, 503);
+                    wait_for_condition("the connector has stored no report", || {
+                        !fetch_metrics().contains("unanswered_messages{channel=\"fix-DESK\"} 0")
+                    });
                     assert_eq!(initiator.list_messages("AR").len(), round * TRADES_PER_ROUND);
                 }
                 workspace.kill_node(CONNECTOR);
+                workspace.kill_node(&seller.0);
             }
         }
         workspace.start_node(CONNECTOR, "connector");
+        workspace.start_node(&seller.0, "connector");
     }
     workspace.start_member(BUYER);
     initiator.wait_for_count("AR", TRADE_COUNT);
@@ -189,25 +196,31 @@ fn trades_from_quickfix_settle_once_although_the_connector_is_killed_under_load(
         let answer = initiator.exchange_report(trade_id, trans_type, amount);
         [939, 150, 818, 58].map(|tag| get_field(&answer, tag)).join(" ")
     };
-    assert_eq!(exchange("T0", 0, "0.01"), format!("0 F {} ", numbers["R0"]));
+    assert_eq!(exchange("T0", 0, "0.10"), format!("0 F {} ", numbers["R0"]));
     assert!(exchange("X", 0, "0.001").ends_with("Kairn does not round"));
-    assert!(exchange("X", 1, "0.01").starts_with("1 8 "));
-    assert!(exchange("X", 0, "0.01").starts_with("0 F "));
-    assert!(exchange("X", 1, "0.02").starts_with("1 8 "));
-    assert!(exchange("X", 1, "0.01").starts_with("0 6 "));
-    workspace.get_text(&format!("cancel X --as {SELLER}"));
+    assert!(exchange("X", 1, "0.10").starts_with("1 8 "));
+    assert!(exchange("X", 0, "0.10").starts_with("0 F "));
+    assert!(exchange("X", 1, "0.20").starts_with("1 8 "));
+    assert!(exchange("X", 1, "0.10").starts_with("0 6 "));
 
     workspace.start_batches();
     workspace.wait_for_trade_status("X", "cancelled");
     workspace.wait_until(&format!("pending --as {BUYER}"), |page| page["total_count"] == 0);
     workspace.wait_for_holding(BUYER, ISIN, "balance", &TRADE_COUNT.to_string());
-    workspace.wait_for_holding(SELLER, "EUR", "balance", &TRADE_COUNT.to_string());
+    workspace.wait_for_holding(SELLER, "EUR", "balance", &(10 * TRADE_COUNT).to_string());
+    wait_for_condition("a sale has no sese.025", || {
+        let messages = seller.list_messages(&workspace);
+        let confirmations = messages.iter().filter(|message| message.contains("sese.025"));
+        let references = confirmations.filter_map(|message| find_text(message, "AcctOwnrTxId"));
+        BTreeSet::from_iter(references.filter(|it| it.starts_with('S'))).len() == TRADE_COUNT
+    });
+    validate_messages(&String::from_iter(
+        seller.list_messages(&workspace).into_iter().step_by(499),
+    ));
 
     wait_for_readiness(&monitoring_address, 200);
     assert!(fetch_page(&monitoring_address, "/metrics", "wrong").starts_with("HTTP/1.1 401"));
-    let token = workspace.read_file(&format!("network/{CONNECTOR}/token"));
-    let metrics = fetch_page(&monitoring_address, "/metrics", &token);
-    assert!(metrics.contains("kairn_connector_rejected_messages_total{channel=\"fix-DESK\"} 3"));
+    assert!(fetch_metrics().contains("connector_rejected_messages_total{channel=\"fix-DESK\"} 3"));
     drop(initiator.process.stdin.take());
     initiator.wait_for_count("5", 1);
     assert_eq!(initiator.list_messages("3"), [""; 0]);

@@ -312,6 +312,22 @@ impl Workspace {
         self.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
     }
 
+    /// Starts the connector `name` of the member `bic`, whose configuration ends with `tables`.
+    pub fn start_connector(&mut self, name: &str, bic: &str, tables: &str) {
+        let member: toml::Table =
+            self.read_file(&format!("network/members/{bic}/member.toml")).parse().unwrap();
+        let [address, token_file] =
+            ["listen_address", "token_file"].map(|key| member["api"][key].as_str().unwrap());
+        let token_file = self.get_path(&format!("network/members/{bic}")).join(token_file);
+        fs::create_dir_all(self.get_path(&format!("network/{name}"))).unwrap();
+        let config = format!(
+            "data_directory = 'data'\n[member]\nurl = 'http://{address}'\n\
+         token_file = {token_file:?}\n{tables}"
+        );
+        self.write_file(&format!("network/{name}/connector.toml"), &config);
+        self.start_node(name, "connector");
+    }
+
     pub fn start_batches(&self) {
         self.get_text("operator parameters --batch-interval-ms 300");
         self.get_text("operator schedule");

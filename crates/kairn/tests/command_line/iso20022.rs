@@ -1,7 +1,7 @@
 //! ISO 20022 files through `kairn submit`, `kairn statement` and the directories of `kairn connector`.
 
 #[path = "../../../kairn-connector/tests/iso20022/messages.rs"]
-mod messages;
+pub mod messages;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,13 +10,13 @@ use std::{
 
 use messages::*;
 
-use crate::{fix_connector::start_connector, fixture::*};
+use crate::fixture::*;
 
 fn format_purchase(workspace: &Workspace, references: (&str, &str)) -> String {
     format_instruction(references, ("RECE", BUYER, SELLER), &workspace.trade_date.to_string())
 }
 
-fn format_sale(workspace: &Workspace, references: (&str, &str)) -> String {
+pub fn format_sale(workspace: &Workspace, references: (&str, &str)) -> String {
     format_instruction(references, ("DELI", SELLER, BUYER), &workspace.trade_date.to_string())
 }
 
@@ -66,25 +66,25 @@ fn submitted_messages_settle_once_and_appear_in_the_statement() {
 }
 
 /// A member's connector, as its back office sees it.
-struct Directories(String);
+pub struct Directories(pub String);
 
 impl Directories {
-    fn start_connector(workspace: &mut Workspace, bic: &str) -> Self {
+    pub fn start_connector(workspace: &mut Workspace, bic: &str) -> Self {
         let name = format!("connector-{bic}");
         let table = "[iso20022]\ninbound_directory = 'in'\noutbound_directory = 'out'\n";
-        start_connector(workspace, &name, bic, table);
+        workspace.start_connector(&name, bic, table);
         let state_file = workspace.get_path(&format!("network/{name}/data/iso20022/state.log"));
         wait_for_condition("the connector has not started", || state_file.exists());
         Self(name)
     }
 
-    fn send_file(&self, workspace: &Workspace, name: &str, text: &str) {
+    pub fn send_file(&self, workspace: &Workspace, name: &str, text: &str) {
         let path = workspace.get_path(&format!("network/{}/in/{name}", self.0));
         fs::write(&path, text).unwrap();
         fs::rename(&path, path.with_extension("xml")).unwrap();
     }
 
-    fn list_messages(&self, workspace: &Workspace) -> Vec<String> {
+    pub fn list_messages(&self, workspace: &Workspace) -> Vec<String> {
         let entries = fs::read_dir(workspace.get_path(&format!("network/{}/out", self.0))).unwrap();
         let paths = BTreeSet::from_iter(entries.map(|entry| entry.unwrap().path()));
         let paths = paths.iter().filter(|path| path.extension().is_some_and(|it| it == "xml"));
