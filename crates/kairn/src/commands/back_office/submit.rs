@@ -87,12 +87,7 @@ pub async fn submit_trades(
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
-<<<<<<< HEAD
     let file = InputFile::load(path, &SUBMIT, &args.file_args)?;
-    let node = client.get_status().await?;
-    print_outages(&node, output);
-=======
-    let file = InputFile::load(&args.file, &SUBMIT, &args.file_args)?;
     let currency = match client.get_status().await {
         Ok(node) => {
             print_outages(&node, output);
@@ -102,7 +97,6 @@ pub async fn submit_trades(
         Err(ApiClientError::Response { status: 503, .. }) => client.get_currency().await?,
         Err(error) => return Err(error.into()),
     };
->>>>>>> f6a099bf (Queue files and show the outbox while a node starts)
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
     let parse_row = move |row: Row| parse_trade(row, default_date.as_ref());
     let Records { rows: trades, lines, totals } = file.read_records(&currency, parse_row)?;
