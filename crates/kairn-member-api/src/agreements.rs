@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{Json, extract::State};
 use kairn_member::{Books, MemberNode};
-use kairn_protocol::{Agreement, AgreementLimit, AgreementMode, MemberId};
+use kairn_protocol::{Agreement, AgreementLimit, AgreementMode, Command, MemberId};
 
 use super::{
     error::{ApiError, ApiResult},
@@ -66,6 +66,19 @@ fn describe_agreement(names: &Names, &Agreement { submitter, limit }: &Agreement
             AgreementMode::Trusted => AgreementModeView::Trusted,
         }),
     }
+}
+
+/// Returns whether `command` sets agreements, and later requests have set the same ones.
+pub(super) async fn has_agreements(node: &MemberNode, command: &Command) -> Result<bool, ApiError> {
+    let Command::SetAgreements(agreements) = command else { return Ok(false) };
+    node.context().wait_for_books().await?;
+    let books = node.context().books.read().await;
+    let revoked =
+        books.list_revoked_submitters().into_iter().map(|it| (it, AgreementLimit::Revoked));
+    let current =
+        books.list_agreements().into_iter().map(|it| (it.submitter, it.limit)).chain(revoked);
+    let current = BTreeMap::from_iter(current);
+    Ok(agreements.iter().all(|it| current.get(&it.submitter) == Some(&it.limit)))
 }
 
 /// A request to set agreements, and what decides their modes.

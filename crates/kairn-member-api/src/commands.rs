@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    agreements::{resolve_agreements, resolve_limit},
+    agreements::{has_agreements, resolve_agreements, resolve_limit},
     error::{ApiError, ApiResult, JsonBody},
     freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands, wait_while_running},
     instructions::describe_failure,
@@ -268,7 +268,12 @@ async fn send_request(
         CommandRequest::FinishRecovery {} => Command::FinishRecovery,
         CommandRequest::ReportReady {} => Command::ReportReady,
     };
-    let receipt = context.execute_back_office_command(command, Some(key), start).await;
+    let receipt = context.execute_back_office_command(command.clone(), Some(key), start).await;
+    if matches!(receipt, Err(MemberError::RequestSuperseded))
+        && has_agreements(node, &command).await?
+    {
+        return Ok(Receipt::Done);
+    }
     if let Err(MemberError::Rejected(Rejection::FundingNotOpen(_))) = receipt {
         // After a missed call, funding does not wait for this member, so every answer would be late.
         context.send_policy_command(Command::ReportReady, None).await?;
@@ -325,7 +330,7 @@ pub(super) async fn set_funding(
 /// Stops funding while the node waits for the cluster, which gives an unknown outcome. `Ok` means that
 /// the node has just started, and nothing changed.
 async fn stop_early(state: &ApiState, start: RequestStart) -> Result<(), ApiError> {
-    state.host.order.record_request(Topic::FundingSwitch, &start)?;
+    state.host.order.record_request(Topic::FundingSwitch { is_enabled: false }, &start)?;
     match state.host.early_stop.request_stop().await.map_err(ApiError::outcome_unknown)? {
         true => Err(ApiError::outcome_unknown(
             "this node is waiting for the cluster. It will answer no funding call, but the network has \

@@ -157,6 +157,7 @@ async fn conflicting_row_is_unknown_if_the_node_stops_before_its_books_show_the_
 #[tokio::test(start_paused = true)]
 async fn submission_with_timeout_0_is_queued() {
     let (fixture, node, state) = start_idle_buyer().await;
+    node.context().directory.refresh(node.client()).await.unwrap();
     fixture.set_isolated(BUYER, true);
     assert_eq!(submit_row(&state, "T", Some(0)).await, SubmissionStatus::Queued);
     assert_eq!(node.get_outbox_status().trade_count, 1);

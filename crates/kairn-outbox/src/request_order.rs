@@ -79,7 +79,10 @@ pub enum Topic {
         is_cancellation: bool,
     },
     KeyRotation,
-    FundingSwitch,
+    /// Only the opposite setting replaces it.
+    FundingSwitch {
+        is_enabled: bool,
+    },
 }
 
 /// The node epochs in which the tokens of this process are valid, because no other node has claimed one since.
@@ -251,11 +254,16 @@ impl RequestOrder {
     /// Fails if a later request had `topic`. A key rotation also supersedes each one that has begun by now.
     pub fn record_request(&self, topic: Topic, start: &RequestStart) -> Result<(), OutboxError> {
         let (position, mut topics) = (self.get_position(start)?, self.topics.lock());
-        let latest = topics.entry(topic).or_default();
-        if position < *latest {
+        let replacement = match topic {
+            Topic::FundingSwitch { is_enabled } => Topic::FundingSwitch { is_enabled: !is_enabled },
+            topic => topic,
+        };
+        if topics.get(&replacement).is_some_and(|latest| position < *latest) {
             return Err(OutboxError::RequestSuperseded);
         }
-        *latest = if topic == Topic::KeyRotation { self.take_position() } else { position };
+        let latest = topics.entry(topic).or_default();
+        *latest =
+            if topic == Topic::KeyRotation { self.take_position() } else { position.max(*latest) };
         Ok(())
     }
 

@@ -63,7 +63,7 @@ pub struct InstructionRecord {
 }
 
 impl InstructionRecord {
-    /// Returns false if `instruction` is a hold or a release, and a later one had been applied.
+    /// Returns false if `instruction` is a hold or a release, and a later one of the other kind had been applied.
     pub fn apply_instruction(
         &mut self,
         instruction: TradeInstruction,
@@ -85,7 +85,7 @@ impl InstructionRecord {
             }
         };
         self.hold = self.hold.max(Some((version, is_held)));
-        self.hold == Some((version, is_held))
+        self.hold.is_some_and(|(_, is_now_held)| is_now_held == is_held)
     }
 
     /// Returns whether the party holds the trade. `compute_terms` returns the trade's digest.
@@ -159,5 +159,6 @@ mod tests {
     fn earlier_release_is_reported_as_superseded() {
         assert!(!build_record([(2, Hold)]).apply_instruction(RELEASE, RequestVersion(1)));
         assert!(build_record([(2, Hold)]).apply_instruction(RELEASE, RequestVersion(3)));
+        assert!(build_record([(2, Hold)]).apply_instruction(Hold, RequestVersion(1)));
     }
 }

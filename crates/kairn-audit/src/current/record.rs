@@ -14,8 +14,7 @@ pub(crate) struct PartyRecord {
 }
 
 impl PartyRecord {
-    /// Returns false for a hold that a later release overrides, or a release that a hold overrides, and
-    /// for either if a later one of its own kind exists.
+    /// Returns false for a hold that a later release overrides, or a release that a hold overrides.
     pub(crate) fn apply_instruction(
         &mut self,
         instruction: TradeInstruction,
@@ -24,12 +23,12 @@ impl PartyRecord {
         match instruction {
             TradeInstruction::Hold => {
                 self.hold = self.hold.max(Some(version));
-                self.hold == Some(version) && self.has_hold()
+                self.has_hold()
             }
             TradeInstruction::Release { accepted_terms } => {
                 self.release = self.release.max(Some(version));
                 self.acceptance = self.acceptance.max(accepted_terms.map(|terms| (version, terms)));
-                self.release == Some(version) && !self.has_hold()
+                !self.has_hold()
             }
             TradeInstruction::Dispute => {
                 self.dispute = self.dispute.max(Some(version));

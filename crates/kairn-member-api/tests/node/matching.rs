@@ -21,10 +21,7 @@ async fn conflicting_submission_holds_the_trade_of_the_counterparty() {
         let acks = buyer.submit_trades(mistyped).await.unwrap().wait_for_acks().await.unwrap();
         let TradeAck::Accepted(trade) = acks[0] else { panic!() };
         let ack = submit_trades(&seller, 0..1).await[0];
-        assert_eq!(
-            ack == TradeAck::Rejected(TradeRejection::ConflictingTermsHeld),
-            holds_conflicts
-        );
+        assert_eq!(ack, TradeAck::Rejected(TradeRejection::ConflictingTerms));
         wait_for_batches(&buyer, 3).await;
         assert_buyer_books(&buyer, spent_cash, pending_count).await;
         let instructions = seller.read_books(move |books| books.get_instructions(trade)).await;
@@ -45,7 +42,10 @@ async fn unmatched_trade_waits_and_its_submitter_cancels_it_alone() {
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 0, 3).await;
-    seller.execute_command(Command::Cancel { trade }, None).await.unwrap();
+    seller
+        .execute_command(create_instruction(trade, TradeInstruction::Cancel), None)
+        .await
+        .unwrap();
     // The match of the first trade comes too late to undo its cancellation.
     submit_trades(&buyer, 0..2).await;
     fixture.cut_power(buyer);

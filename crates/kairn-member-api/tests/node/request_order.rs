@@ -488,7 +488,7 @@ async fn repeated_or_delayed_instruction_does_not_withdraw_a_later_submission() 
         queue_trades(&fixture, &buyer, &trade_ids).await;
     }
     let [delayed_hold, delayed_cancellation] = delayed;
-    assert_eq!(send_request(delayed_cancellation).await.0, StatusCode::NOT_FOUND);
+    assert_refused(delayed_cancellation, "superseded").await;
     // A hold applies to a queued trade, and leaves it queued.
     let (status, result) = send_request(delayed_hold).await;
     assert!(status == StatusCode::OK && result["is_withdrawn"] != true, "{result}");

@@ -95,10 +95,16 @@ impl FundingSwitch {
         start: RequestStart,
     ) -> Result<(), MemberError> {
         context.role.check_active()?;
-        context.order.record_request(Topic::FundingSwitch, &start)?;
+        context.order.record_request(Topic::FundingSwitch { is_enabled }, &start)?;
         if is_enabled {
             let command = Command::ReportFundingEnabled { is_enabled };
-            context.execute_back_office_command(command, None, start).await?;
+            match context.execute_back_office_command(command, None, start).await {
+                // The ledger also rejects it after a later resumption.
+                Err(MemberError::RequestSuperseded) => {
+                    context.order.record_request(Topic::FundingSwitch { is_enabled }, &start)?
+                }
+                result => drop(result?),
+            }
             return context.wait_for_books().await;
         }
         let version = context.order.get_version(&start)?;

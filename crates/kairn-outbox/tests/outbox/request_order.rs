@@ -67,9 +67,9 @@ fn first_token_lowers_the_version_only_if_its_node_was_active() {
 fn delayed_request_is_superseded_on_its_topic_and_by_a_later_release() {
     let (order, id) = (RequestOrder::new(1), (TODAY, TradeId::new(b"X").unwrap()));
     let [earlier, later] = [(); 2].map(|()| start_with_token(&order, 0));
-    assert_eq!(order.record_request(Topic::FundingSwitch, &later), Ok(()));
+    assert_eq!(order.record_request(Topic::FundingSwitch { is_enabled: true }, &later), Ok(()));
     assert_eq!(
-        order.record_request(Topic::FundingSwitch, &earlier),
+        order.record_request(Topic::FundingSwitch { is_enabled: false }, &earlier),
         Err(OutboxError::RequestSuperseded)
     );
     assert_eq!(order.record_request(Topic::KeyRotation, &earlier), Ok(()));
