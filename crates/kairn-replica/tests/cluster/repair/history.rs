@@ -497,15 +497,18 @@ async fn restart_keeps_the_last_copy_of_a_batch_after_the_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn index_files_have_format_2_only_under_rules_4() {
-    for (rules_version, expected_version) in [(3, 1), (4, 2)] {
+async fn files_have_format_3_only_under_rules_6() {
+    for rules_version in [3, 5, Rules::NEWEST.version()] {
         let mut fixture = Fixture::start_with_rules(rules_version).await;
         fixture.purchase("T1").await;
         fixture.wait_for_batch(REPLICAS[0], BatchId(10)).await;
         let disk = get_disk(&mut fixture, REPLICAS[0]);
         let files = disk.list_files().into_iter().map(|path| disk.read_file(&path).unwrap());
         let bytes: Vec<_> = files.flatten().flatten().collect();
-        for (magic, expected_version) in [(b"KAIRNHIX", 2), (b"KAIRNIDX", expected_version)] {
+        let version = 2 + u8::from(Rules::new(rules_version).has(Capability::StoredFormat3));
+        for (magic, expected_version) in
+            [(b"KAIRNHIX", version), (b"KAIRNOWN", version), (b"KAIRNIDX", 2)]
+        {
             let versions = bytes.windows(magic.len() + 1).filter_map(|it| it.strip_prefix(magic));
             assert_eq!(versions.max(), Some(&[expected_version][..]));
         }
