@@ -44,3 +44,4 @@ pub use settlement::{
     AnswerState, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
     SettlementSnapshot, Step,
 };
+pub use snapshot::{PageIdentity, PageReader, PageWriter};

@@ -5,22 +5,53 @@
 //!
 //! Format 2 is format 1 followed by [`Sections`]. A state without any section is written in format 1,
 //! because replicas of different releases must agree on a snapshot's digest. Format 3 starts with rules 6:
-//! it always has the sections, and further frames follow them.
+//! it always has the sections, and further frames follow them. Its waiting trades are in *pages*, which a
+//! [`PageWriter`] can store apart, so that successive snapshots share them.
 
 use std::{
+    any::Any,
     collections::BTreeMap,
     io::{self, Read, Write},
+    sync::Weak,
 };
 
 use bytes::Bytes;
-use kairn_protocol::{decode, decode_sequence, encode, encode_into};
-use serde::{Serialize, de::DeserializeOwned};
+use kairn_protocol::{DecodeError, Digest, decode, decode_sequence, encode, encode_into};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const FORMAT_WITHOUT_SECTIONS: u32 = 1;
 const FORMAT_WITH_SECTIONS: u32 = 2;
 const FORMAT_VERSION: u32 = 3;
 /// A frame of a sequence ends with the first item that takes it to this size.
 const FRAME_BYTES: usize = 64 * 1024;
+/// A shorter page stays in the state. Its digest and its entry in a file's list would take 70 bytes.
+const MIN_SHARED_PAGE_BYTES: usize = 1024;
+
+/// A page in memory. A change of the page moves it, so equal addresses mean equal contents while this lives.
+pub type PageIdentity = Weak<dyn Any + Send + Sync>;
+
+/// Stores pages outside the state, which then has their digests. All replicas must use the same hash.
+pub trait PageWriter {
+    /// Returns the digest of a page that needs no [`Self::write_page`], because an earlier call has stored it.
+    fn reuse_page(&mut self, identity: &PageIdentity) -> Option<Digest>;
+
+    fn write_page(&mut self, identity: PageIdentity, bytes: &[u8]) -> io::Result<Digest>;
+}
+
+pub trait PageReader {
+    /// Returns bytes that it has verified against `digest`.
+    fn read_page(&mut self, digest: Digest) -> io::Result<Vec<u8>>;
+}
+
+/// Where a snapshot's pages go. Without a writer, they all stay in the state.
+pub(crate) type PageOutput<'a> = Option<&'a mut (dyn PageWriter + 'static)>;
+pub(crate) type PageInput<'a> = Option<&'a mut (dyn PageReader + 'static)>;
+
+#[derive(Serialize, Deserialize)]
+enum StoredPage {
+    Inline(Bytes),
+    Shared(Digest),
+}
 
 /// Encoded values by name: the state that rules 1 to 3 lack. A default value has no section, so new
 /// state needs only a new name.
@@ -51,6 +82,7 @@ impl Sections {
 
 pub(crate) struct SnapshotWriter<'a> {
     writer: &'a mut dyn Write,
+    pages: PageOutput<'a>,
     sections: Sections,
     format: u32,
 }
@@ -69,7 +101,11 @@ impl<'a> SnapshotWriter<'a> {
             (false, false) => FORMAT_WITH_SECTIONS,
         };
         writer.write_all(&format.to_le_bytes())?;
-        Ok(Self { writer, sections, format })
+        Ok(Self { writer, pages: None, sections, format })
+    }
+
+    pub fn with_pages(self, pages: PageOutput<'a>) -> Self {
+        Self { pages, ..self }
     }
 
     pub fn write_sections(&mut self) -> io::Result<()> {
@@ -86,9 +122,41 @@ impl<'a> SnapshotWriter<'a> {
         &mut self,
         items: impl IntoIterator<Item = T>,
     ) -> io::Result<()> {
+        self.write_sequence(items, |item, _, frame| {
+            encode_into(&item, frame);
+            Ok(())
+        })
+    }
+
+    /// Writes a sequence of pages. `encode_page` appends the contents of one.
+    pub fn write_pages<T>(
+        &mut self,
+        pages: impl Iterator<Item = (PageIdentity, T)>,
+        encode_page: impl Fn(T, &mut Vec<u8>),
+    ) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        self.write_sequence(pages, |(identity, page), output, frame| {
+            let mut digest = output.as_mut().and_then(|output| output.reuse_page(&identity));
+            if digest.is_none() {
+                bytes.clear();
+                encode_page(page, &mut bytes);
+                let output = output.as_mut().filter(|_| bytes.len() >= MIN_SHARED_PAGE_BYTES);
+                digest = output.map(|output| output.write_page(identity, &bytes)).transpose()?;
+            }
+            let copy_page = || StoredPage::Inline(Bytes::copy_from_slice(&bytes));
+            encode_into(&digest.map_or_else(copy_page, StoredPage::Shared), frame);
+            Ok(())
+        })
+    }
+
+    fn write_sequence<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        mut encode_item: impl FnMut(T, &mut PageOutput, &mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut frame = Vec::new();
         for item in items {
-            encode_into(&item, &mut frame);
+            encode_item(item, &mut self.pages, &mut frame)?;
             if frame.len() >= FRAME_BYTES {
                 self.write_frame(&frame)?;
                 frame.clear();
@@ -110,6 +178,7 @@ impl<'a> SnapshotWriter<'a> {
 
 pub(crate) struct SnapshotReader<'a> {
     reader: &'a mut dyn Read,
+    pages: PageInput<'a>,
     frame: Vec<u8>,
     format: u32,
 }
@@ -121,11 +190,35 @@ impl<'a> SnapshotReader<'a> {
         if actual_magic != *magic {
             return Err(build_error(format!("magic is not {}", magic.escape_ascii())));
         }
-        let mut reader = Self { reader, frame: Vec::new(), format: 0 };
+        let mut reader = Self { reader, pages: None, frame: Vec::new(), format: 0 };
         match reader.read_word()? {
             format @ FORMAT_WITHOUT_SECTIONS..=FORMAT_VERSION => Ok(Self { format, ..reader }),
             other => Err(build_error(format!("format is {other}, expected 1 to {FORMAT_VERSION}"))),
         }
+    }
+
+    pub fn with_pages(self, pages: PageInput<'a>) -> Self {
+        Self { pages, ..self }
+    }
+
+    /// Reads what [`SnapshotWriter::write_pages`] wrote.
+    pub fn read_pages(
+        &mut self,
+        mut decode_page: impl FnMut(&[u8]) -> Result<(), DecodeError>,
+    ) -> io::Result<()> {
+        while !self.read_frame()?.is_empty() {
+            for page in decode_sequence(&self.frame) {
+                let bytes = match (page.map_err(build_error)?, &mut self.pages) {
+                    (StoredPage::Inline(bytes), _) => bytes,
+                    (StoredPage::Shared(digest), Some(pages)) => pages.read_page(digest)?.into(),
+                    (StoredPage::Shared(digest), None) => {
+                        return Err(build_error(format!("page {digest} is in another file")));
+                    }
+                };
+                decode_page(&bytes).map_err(build_error)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {

@@ -1,8 +1,11 @@
 //! A map by trade number, whose clone is a cheap snapshot.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
-use kairn_protocol::{TradeNumber, prefetch_line};
+use kairn_protocol::{TradeNumber, decode_next, encode_into, prefetch_line};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::snapshot::{PageIdentity, SnapshotReader, SnapshotWriter};
 
 /// A page covers 2^this consecutive numbers.
 const PAGE_BITS: u32 = 12;
@@ -182,6 +185,32 @@ impl<T: Clone> TradeMap<T> {
             })
         });
         entries.skip_while(move |(number, _)| *number < first)
+    }
+}
+
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> TradeMap<T> {
+    /// A stored page has its key, and then the offset and the value of each entry.
+    pub fn write_pages(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        let pages = self.pages.iter().map(|entry| (Arc::downgrade(entry.1) as PageIdentity, entry));
+        writer.write_pages(pages, |(page_key, page), bytes| {
+            encode_into(page_key, bytes);
+            for (offset, value) in iter_offsets(&page.words).zip(&page.values) {
+                value.iter().for_each(|value| encode_into(&(offset, value), bytes));
+            }
+        })
+    }
+
+    pub fn read_pages(reader: &mut SnapshotReader) -> io::Result<Self> {
+        let mut map = Self::default();
+        reader.read_pages(|mut bytes| {
+            let page_key: u64 = decode_next(&mut bytes)?;
+            while !bytes.is_empty() {
+                let (offset, value): (u16, _) = decode_next(&mut bytes)?;
+                map.insert(TradeNumber(page_key << PAGE_BITS | u64::from(offset)), value);
+            }
+            Ok(())
+        })?;
+        Ok(map)
     }
 }
 

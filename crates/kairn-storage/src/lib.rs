@@ -27,7 +27,10 @@ pub use history::{
     Verdict, VerifiedImport,
 };
 pub use log::{EntryLocator, Log, LogOptions, compute_unpadded_length};
-pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
+pub use snapshot::{
+    Download, FileInfo, FileWriter, Manifest, PageFileWriter, PageFiles, Snapshot, SnapshotStore,
+    StoredFile, WrittenPages,
+};
 pub use trade_index::{
     IndexCheckpoint, PartialLookup, TradeIndex, TradeIndexOptions, TradeIndexReader,
 };

@@ -41,7 +41,7 @@ use crate::{
     admitted::{Action, AdmittedBody, AdmittedCommand, AdmittedEntry, Effect, Reply},
     member_table::iter_member_ids,
     prepare::{Payload, PreparedBody, PreparedCommand, PreparedEntry},
-    snapshot::{Sections, SnapshotReader, SnapshotWriter},
+    snapshot::{PageInput, PageOutput, Sections, SnapshotReader, SnapshotWriter},
 };
 
 const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNADM";
@@ -436,6 +436,15 @@ impl Admission {
 
     /// Writes bytes that depend only on the applied entries.
     pub fn write_snapshot(&self, writer: &mut dyn Write) -> io::Result<()> {
+        self.write_paged_snapshot(writer, None)
+    }
+
+    /// Like [`Self::write_snapshot`], but large pages of waiting trades go to `pages`.
+    pub fn write_paged_snapshot(
+        &self,
+        writer: &mut dyn Write,
+        pages: PageOutput,
+    ) -> io::Result<()> {
         let mut sections = Sections::default();
         sections.insert("order", &self.order);
         sections.insert("nodes", &self.nodes);
@@ -448,7 +457,8 @@ impl Admission {
         sections.insert("reported_date", &self.reported_date);
         sections.insert("gateways", &self.directory.gateways);
         let mut writer =
-            SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?;
+            SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?
+                .with_pages(pages);
         writer.write_value(&self.directory)?;
         writer.write_value(&(&self.pipeline, &self.index_checksums, self.accepted_trade_count))?;
         writer.write_items(&self.legacy.exposures)?;
@@ -459,7 +469,12 @@ impl Admission {
 
     /// Reads exactly the bytes that [`Self::write_snapshot`] wrote.
     pub fn read_snapshot(reader: &mut dyn Read) -> io::Result<Self> {
-        let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
+        Self::read_paged_snapshot(reader, None)
+    }
+
+    /// Reads what [`Self::write_paged_snapshot`] wrote.
+    pub fn read_paged_snapshot(reader: &mut dyn Read, pages: PageInput) -> io::Result<Self> {
+        let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?.with_pages(pages);
         let mut directory: Directory = reader.read_value()?;
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
         let exposures = reader.collect_items::<Arc<Exposure>, Vec<_>>()?;

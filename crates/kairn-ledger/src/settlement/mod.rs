@@ -33,7 +33,7 @@ use crate::{
     Directory, FinalTotals,
     admitted::{AdmittedBody, AdmittedEntry},
     member_table::iter_member_ids,
-    snapshot::SnapshotReader,
+    snapshot::{PageInput, PageOutput, SnapshotReader},
 };
 
 /// A value in its form of rules 1 to 5, or in its current one.
@@ -63,7 +63,15 @@ pub struct SettlementSnapshot(ByRules<LegacySnapshot, CurrentSnapshot>);
 impl SettlementSnapshot {
     /// Writes bytes that depend only on the applied entries.
     pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
-        dispatch!(self.0, snapshot => snapshot.write(writer))
+        self.write_paged(writer, None)
+    }
+
+    /// Like [`Self::write`], but large pages of waiting trades go to `pages`.
+    pub fn write_paged(self, writer: &mut dyn Write, pages: PageOutput) -> io::Result<()> {
+        match self.0 {
+            ByRules::Legacy(snapshot) => snapshot.write(writer),
+            ByRules::Current(snapshot) => snapshot.write(writer, pages),
+        }
     }
 }
 
@@ -223,7 +231,16 @@ impl Settlement {
 
     /// Reads exactly the bytes that [`SettlementSnapshot::write`] wrote.
     pub fn read_snapshot(reader: &mut dyn Read, options: SettlementOptions) -> io::Result<Self> {
-        let reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
+        Self::read_paged_snapshot(reader, None, options)
+    }
+
+    /// Reads what [`SettlementSnapshot::write_paged`] wrote.
+    pub fn read_paged_snapshot(
+        reader: &mut dyn Read,
+        pages: PageInput,
+        options: SettlementOptions,
+    ) -> io::Result<Self> {
+        let reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?.with_pages(pages);
         Ok(Self(match reader.is_format_3() {
             true => ByRules::Current(Box::new(CurrentSettlement::read_snapshot(reader, options)?)),
             false => ByRules::Legacy(Box::new(LegacySettlement::read_snapshot(reader, options)?)),

@@ -4,7 +4,7 @@ use hashbrown::HashTable;
 use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber};
 
 use super::{
-    EligibleTrade, FrozenBatch, SHARD_COUNT,
+    EligibleTrade, FrozenBatch, SHARD_COUNT, TradeCopy,
     edges::CashEdges,
     record::{Record, get_shard, hash_number},
 };
@@ -112,6 +112,11 @@ impl Collector {
     pub fn iter_trades(&self) -> impl Iterator<Item = EligibleTrade> {
         let shards = self.shards.iter().enumerate();
         shards.flat_map(|(index, shard)| shard.records.iter().map(move |it| it.to_trade(index)))
+    }
+
+    pub fn copy_trades(&self, parallelism: Parallelism) -> TradeCopy {
+        let parallelism = parallelism.limit_to(self.count_trades());
+        TradeCopy { shards: parallelism.map(&self.shards, |it| (it.records.clone(), Vec::new())) }
     }
 
     /// Nets the trades. The result does not depend on the order in which they were added.

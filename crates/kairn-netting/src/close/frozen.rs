@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 use kairn_protocol::{AssetId, BatchId, MemberId, Position, Trade, TradeNumber};
 
 use super::{
-    Blocker, ByMember, EligibleTrade,
+    Blocker, ByMember, EligibleTrade, TradeCopy,
     edges::CashEdges,
     record::{Record, convert_to_age, get_book, get_instrument, get_order, get_shard},
 };
@@ -414,6 +414,20 @@ impl FrozenBatch {
                 (shard.get_trade(shard_index, index), shard.withdrawn.contains(index))
             })
         })
+    }
+
+    pub fn copy_trades(&self, parallelism: Parallelism) -> TradeCopy {
+        let shards = self.shards.iter().enumerate();
+        let shards =
+            parallelism.limit_to(self.count_trades()).map(shards, |(shard_index, shard)| {
+                let trades =
+                    (0..shard.items.len()).map(|index| shard.get_trade(shard_index, index));
+                (
+                    trades.map(|it| Record::from_trade(&it)).collect(),
+                    shard.withdrawn.ones().collect(),
+                )
+            });
+        TradeCopy { shards }
     }
 }
 

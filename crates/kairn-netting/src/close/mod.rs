@@ -35,6 +35,7 @@ mod reasons;
 mod record;
 mod result;
 mod selection;
+mod trade_copy;
 mod transfers;
 
 pub use backlog::{
@@ -52,6 +53,7 @@ pub use reasons::{Explanation, MemberFunding, Shortfall, explain_rolls};
 pub use record::{Blocker, EligibleTrade, SHARD_COUNT, get_shard};
 pub use result::{Close, ClosedShard, TradeChange};
 use selection::{Context, ShardState, select_trades};
+pub use trade_copy::TradeCopy;
 pub use transfers::{Net, Transfers};
 
 use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};

@@ -44,6 +44,13 @@ pub(crate) struct Durability {
     backfill_error: Mutex<Option<String>>,
 }
 
+impl Durability {
+    /// Returns whether the scrub has found a damaged file in the latest snapshot.
+    pub fn is_snapshot_damaged(&self) -> bool {
+        self.snapshot_error.lock().is_some()
+    }
+}
+
 fn get_missing_batches(inventory: &HistoryInventory) -> BatchSet {
     inventory.missing_batches.iter().filter(|batches| !batches.is_empty()).cloned().collect()
 }

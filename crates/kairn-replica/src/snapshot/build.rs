@@ -6,7 +6,10 @@ use kairn_ledger::SettlementSnapshot;
 use kairn_protocol::{BatchId, encode};
 use kairn_storage::Snapshot;
 
-use super::{AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot};
+use super::{
+    AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot,
+    pages::{PageCache, SnapshotPageWriter},
+};
 use crate::{
     ReplicaError,
     backup::is_epoch_pending,
@@ -19,6 +22,7 @@ use crate::{
 const MIN_CERTIFICATION_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) async fn build_snapshots(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut page_cache = PageCache::default();
     loop {
         wait_for_request(&node).await;
         let request = {
@@ -30,7 +34,7 @@ pub(crate) async fn build_snapshots(node: Arc<Node>) -> Result<(), ReplicaError>
         if is_epoch_pending(&node, admission.admission.history_epoch().id) {
             node.snapshots.state.lock().is_building = false;
         } else {
-            build_snapshot(&node, admission, settlement).await?;
+            build_snapshot(&node, admission, settlement, &mut page_cache).await?;
         }
     }
 }
@@ -59,6 +63,7 @@ async fn build_snapshot(
     node: &Node,
     first_stage: AdmissionSnapshot,
     settlement: SettlementSnapshot,
+    page_cache: &mut PageCache,
 ) -> Result<(), ReplicaError> {
     let AdmissionSnapshot { point, admission, trade_index } = first_stage;
     let (index, chain) = (point.get_index(), admission.chain().clone());
@@ -68,11 +73,16 @@ async fn build_snapshot(
         "a snapshot of batch {} is ahead of the history, at batch {sealed_batch}",
         chain.batch_id
     );
-    let mut writer = node.snapshots.store.create_state_file()?;
-    admission.write_snapshot(&mut writer)?;
+    let (store, is_damaged) = (&node.snapshots.store, node.durability.is_snapshot_damaged());
+    let mut writer = store.create_state_file()?;
+    let mut pages = SnapshotPageWriter::new(store, std::mem::take(page_cache), is_damaged);
+    admission.write_paged_snapshot(&mut writer, Some(&mut pages))?;
     // While this copy lives, the stage copies whatever it changes.
     drop(admission);
-    settlement.write(&mut writer)?;
+    settlement.write_paged(&mut writer, Some(&mut pages))?;
+    let (page_files, page_bytes);
+    (page_files, page_bytes, *page_cache) = pages.finish()?;
+    node.snapshots.state.lock().written_page_bytes = page_bytes;
     let state = writer.finish()?;
     let digest = compute_snapshot_digest(index, state.get_info().digest);
     node.history.sync()?;
@@ -80,7 +90,7 @@ async fn build_snapshot(
     if is_attested {
         node.attestations.sign(&node.key, Subject::Snapshot(index), digest);
     }
-    let index_files = trade_index.persist()?;
+    let shared_files = [page_files, trade_index.persist()?].concat();
     node.snapshots.state.lock().is_building = false;
     if !is_attested {
         return Ok(());
@@ -92,12 +102,17 @@ async fn build_snapshot(
         // Too many replicas skipped this snapshot.
         () = async { tokio::time::sleep(MIN_CERTIFICATION_TIME).await; wait_for_request(node).await } => return Ok(()),
     };
-    let snapshot =
-        Snapshot { index, metadata: encode(&Metadata { point, attestations }), state, index_files };
+    let state_bytes = state.get_info().length;
+    let snapshot = Snapshot {
+        index,
+        metadata: encode(&Metadata { point, attestations }),
+        state,
+        shared_files,
+    };
     let description = describe_snapshot(&snapshot)?;
     if node.snapshots.publish(snapshot, chain.batch_id)? {
         node.consensus.publish_snapshot(description);
-        tracing::info!(index, batch_id = %chain.batch_id, "published a snapshot");
+        tracing::info!(index, batch_id = %chain.batch_id, state_bytes, page_bytes, "published a snapshot");
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! the same digest. A published snapshot is therefore correct even if this replica later is not.
 
 mod build;
+mod pages;
 mod replace;
 mod restore;
 
@@ -44,7 +45,7 @@ struct Metadata {
     attestations: Vec<Attestation>,
 }
 
-/// The state file includes the index's checksums, so its digest covers the index too.
+/// The state file includes the index's checksums and the pages' digests, so its digest covers all files.
 fn compute_snapshot_digest(index: LogIndex, state_digest: Digest) -> Digest {
     Digest::hash_value("kairn snapshot", &(index, state_digest))
 }
@@ -87,6 +88,8 @@ struct State {
     published_batch: BatchId,
     restored_point: (LogIndex, BatchId),
     log_bytes_since_request: u64,
+    /// The length of the last snapshot's new files of pages.
+    written_page_bytes: u64,
     /// Replaced snapshots that peers may be downloading, each with the time of its last use.
     retained: BTreeMap<LogIndex, (Snapshot, Instant)>,
 }
@@ -127,6 +130,7 @@ impl Snapshots {
         let state_bytes =
             self.store.get_latest().map_or(0, |snapshot| snapshot.state.get_info().length);
         let state = self.state.lock();
+        let state_bytes = state_bytes + state.written_page_bytes;
         let is_log_long =
             state.log_bytes_since_request >= tuning.snapshot_interval_bytes.max(state_bytes);
         let is_old =

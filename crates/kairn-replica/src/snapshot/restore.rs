@@ -7,17 +7,18 @@ use bytes::Bytes;
 use kairn_consensus::{FatalError, SnapshotPoint};
 use kairn_coordinator::rejoin::compute_epoch;
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
-use kairn_platform::Environment;
+use kairn_platform::{Environment, Threading};
 use kairn_protocol::{
     Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, ReplicaId, decode,
     is_attested_by_majority, is_in_history,
 };
 use kairn_storage::{
-    Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
+    Manifest, PageFiles, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex,
+    TradeIndexOptions,
 };
 use parking_lot::Mutex;
 
-use super::{compute_snapshot_digest, decode_metadata};
+use super::{compute_snapshot_digest, decode_metadata, pages::SnapshotPageReader};
 use crate::{
     ReplicaConfig, ReplicaError, Tuning,
     node::Node,
@@ -120,12 +121,23 @@ fn load_snapshot(
     snapshot: &Snapshot,
 ) -> Result<LedgerState, ReplicaError> {
     let mut reader = snapshot.state.open_state()?;
-    Ok(LedgerState {
-        index: snapshot.index,
-        admission: Admission::read_snapshot(&mut reader)?,
-        settlement: Settlement::read_snapshot(&mut reader, SettlementOptions::default())?,
-        trade_index: open_trade_index(environment, tuning, store, &snapshot.index_files)?,
-    })
+    let [page_files, index_files] = PageFiles::partition_files(&snapshot.shared_files)?;
+    let mut pages = SnapshotPageReader { files: PageFiles::open(page_files)?, error: None };
+    let stages =
+        Admission::read_paged_snapshot(&mut reader, Some(&mut pages)).and_then(|admission| {
+            let options = SettlementOptions {
+                is_parallel: environment.threading == Threading::Threads,
+                ..SettlementOptions::default()
+            };
+            Ok((
+                admission,
+                Settlement::read_paged_snapshot(&mut reader, Some(&mut pages), options)?,
+            ))
+        });
+    pages.error.map_or(Ok(()), Err)?;
+    let (admission, settlement) = stages?;
+    let trade_index = open_trade_index(environment, tuning, store, &index_files)?;
+    Ok(LedgerState { index: snapshot.index, admission, settlement, trade_index })
 }
 
 /// Copies the offered snapshot from `sender`, verifies it against a majority's digest, and publishes

@@ -6,6 +6,7 @@
 
 mod download;
 mod file;
+mod pages;
 
 use std::{
     path::{Path, PathBuf},
@@ -17,6 +18,7 @@ pub use file::{FileInfo, FileWriter, StoredFile};
 use file::{FilePool, STATE_FORMAT};
 use kairn_platform::Environment;
 use kairn_protocol::{Digest, LogIndex};
+pub use pages::{PageFileWriter, PageFiles, WrittenPages};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +32,12 @@ pub struct Manifest {
     pub index: LogIndex,
     pub metadata: Vec<u8>,
     pub state: FileInfo,
-    pub index_files: Vec<FileInfo>,
+    pub shared_files: Vec<FileInfo>,
 }
 
 impl Manifest {
     pub fn iter_files(&self) -> impl Iterator<Item = FileInfo> + '_ {
-        std::iter::once(self.state).chain(self.index_files.iter().copied())
+        std::iter::once(self.state).chain(self.shared_files.iter().copied())
     }
 
     fn open_files(&self, open: impl Fn(&FileInfo) -> Result<StoredFile>) -> Result<Snapshot> {
@@ -43,7 +45,7 @@ impl Manifest {
             index: self.index,
             metadata: self.metadata.clone(),
             state: open(&self.state)?,
-            index_files: self.index_files.iter().map(open).collect::<Result<_>>()?,
+            shared_files: self.shared_files.iter().map(open).collect::<Result<_>>()?,
         })
     }
 }
@@ -56,8 +58,8 @@ pub struct Snapshot {
     /// Opaque to this crate.
     pub metadata: Vec<u8>,
     pub state: StoredFile,
-    /// The result of [`crate::IndexCheckpoint::persist`].
-    pub index_files: Vec<StoredFile>,
+    /// The results of [`crate::IndexCheckpoint::persist`] and of [`PageFileWriter::finish`].
+    pub shared_files: Vec<StoredFile>,
 }
 
 impl Snapshot {
@@ -66,7 +68,7 @@ impl Snapshot {
             index: self.index,
             metadata: self.metadata.clone(),
             state: self.state.get_info(),
-            index_files: self.index_files.iter().map(StoredFile::get_info).collect(),
+            shared_files: self.shared_files.iter().map(StoredFile::get_info).collect(),
         }
     }
 }

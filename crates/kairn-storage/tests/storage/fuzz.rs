@@ -157,7 +157,7 @@ fn download_refuses_a_manifest_whose_lengths_are_wrong() {
     let file = writer.finish().unwrap();
     for length in [0, 1, 250, file.get_info().length - 1] {
         let state = kairn_storage::FileInfo { length, ..file.get_info() };
-        let manifest = Manifest { index: 1, metadata: Vec::new(), state, index_files: Vec::new() };
+        let manifest = Manifest { index: 1, metadata: Vec::new(), state, shared_files: Vec::new() };
         let target = snapshot::open_store(&create_environment(1).1).unwrap();
         let result = target.begin_download(manifest).and_then(|mut download| {
             snapshot::run_download(&source, &mut download)?;

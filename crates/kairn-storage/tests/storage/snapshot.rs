@@ -4,7 +4,8 @@ use std::{
 };
 
 use kairn_platform::Environment;
-use kairn_storage::{Download, Result, Snapshot, SnapshotStore};
+use kairn_protocol::Digest;
+use kairn_storage::{Download, PageFileWriter, PageFiles, Result, Snapshot, SnapshotStore};
 
 use crate::faults::{crash_at_every_operation, create_environment, flip_bits};
 
@@ -19,8 +20,8 @@ pub fn build_snapshot(store: &SnapshotStore, index: u64) -> Result<Snapshot> {
         writer.write_all(bytes)?;
         writer.finish()
     };
-    let (state, index_files) = (write_file(&index.to_le_bytes())?, vec![write_file(&[7; 600])?]);
-    Ok(Snapshot { index, metadata: vec![index as u8], state, index_files })
+    let (state, shared_files) = (write_file(&index.to_le_bytes())?, vec![write_file(&[7; 600])?]);
+    Ok(Snapshot { index, metadata: vec![index as u8], state, shared_files })
 }
 
 /// Returns the number of bytes that were copied.
@@ -38,8 +39,73 @@ fn check_latest(environment: &Environment) -> Result<u64> {
     let Some(snapshot) = open_store(environment)?.get_latest() else { return Ok(0) };
     assert_eq!(snapshot.metadata, [snapshot.index as u8]);
     assert_eq!(snapshot.state.read_state()?, snapshot.index.to_le_bytes());
-    assert_eq!(snapshot.index_files[0].read_state()?, [7; 600]);
+    assert_eq!(snapshot.shared_files[0].read_state()?, [7; 600]);
     Ok(snapshot.index)
+}
+
+/// Publishes a snapshot with a page for each of `page_ids`. Returns the bytes of its new files.
+fn publish_pages(
+    store: &SnapshotStore,
+    page_ids: &[u16],
+    retired_files: &mut Vec<Digest>,
+) -> Result<u64> {
+    let (index, mut files) =
+        store.get_latest().map_or((0, Vec::new()), |it| (it.index, it.shared_files));
+    files.retain(|file| !retired_files.contains(&file.get_info().digest));
+    let mut writer = PageFileWriter::new(store, PageFiles::open(files)?);
+    page_ids.iter().try_for_each(|id| writer.write_page(&build_page(*id)).map(drop))?;
+    let pages = writer.finish()?;
+    *retired_files = pages.retired_files;
+    store.publish(Snapshot { shared_files: pages.files, ..build_snapshot(store, index + 1)? })?;
+    Ok(pages.written_bytes)
+}
+
+fn build_page(id: u16) -> Vec<u8> {
+    id.to_le_bytes().repeat(100)
+}
+
+fn check_pages(store: &SnapshotStore, page_ids: &[u16]) -> Result<()> {
+    let [files, others] = PageFiles::partition_files(&store.get_latest().unwrap().shared_files)?;
+    let pages = PageFiles::open([files, others].concat())?;
+    for page in page_ids.iter().map(|id| build_page(*id)) {
+        assert_eq!(pages.read_page(Digest(blake3::hash(&page).into()))?, Some(page));
+    }
+    assert_eq!(pages.read_page(Digest::ZERO)?, None);
+    Ok(())
+}
+
+#[test]
+fn unchanged_pages_are_written_again_only_to_bound_the_files_and_their_unused_bytes() {
+    let (store, mut retired_files) = (open_store(&create_environment(0).1).unwrap(), Vec::new());
+    let mut publish = |page_ids: Vec<u16>| {
+        let written_bytes = publish_pages(&store, &page_ids, &mut retired_files).unwrap();
+        check_pages(&store, &page_ids).unwrap();
+        (written_bytes / 230, store.get_latest().unwrap().shared_files.len())
+    };
+    assert_eq!(publish((0..20).collect()), (20, 1));
+    assert_eq!(publish((0..20).collect()), (0, 1));
+    assert_eq!(publish((2..23).collect()), (3, 2));
+    assert_eq!(publish((15..23).collect()), (0, 2));
+    assert_eq!(publish((15..23).collect()), (5, 2), "the first file was mostly unused");
+    let results: Vec<_> = (24..60).map(|end| publish((15..end).collect())).collect();
+    assert_eq!(results.iter().map(|(_, file_count)| *file_count).max(), Some(16));
+    assert_eq!(results.iter().filter(|(page_count, _)| *page_count > 1).count(), 2);
+    assert_eq!(publish(Vec::new()), (0, 0));
+}
+
+#[test]
+fn damaged_file_of_pages_never_yields_a_wrong_page() {
+    let (disk, environment) = create_environment(0);
+    let store = open_store(&environment).unwrap();
+    publish_pages(&store, &[1, 2], &mut Vec::new()).unwrap();
+    store.remove_unused_files().unwrap();
+    flip_bits(&disk, 1, |environment, _, _| {
+        let result = open_store(environment).and_then(|store| {
+            store.get_latest().unwrap().state.read_state()?;
+            check_pages(&store, &[1, 2])
+        });
+        assert!(result.unwrap_err().is_corrupt());
+    });
 }
 
 #[test]

@@ -57,14 +57,14 @@ pub fn publish_checkpoint(
     checkpoint: IndexCheckpoint,
     trade_count: u64,
 ) -> Result<bool> {
-    let index_files = checkpoint.persist()?;
-    store.publish(Snapshot { index_files, ..build_snapshot(store, trade_count)? })
+    let shared_files = checkpoint.persist()?;
+    store.publish(Snapshot { shared_files, ..build_snapshot(store, trade_count)? })
 }
 
 /// Opens the published checkpoint, and returns it with the number of its trades.
 pub fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeIndex, u64)> {
     let store = open_store(environment)?;
-    let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
+    let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.shared_files));
     let (trade_count, files) = latest.unwrap_or_default();
     let index = TradeIndex::open(environment, &store, SMALL_RUNS, &files)?;
     Ok((store, index, trade_count))
@@ -193,7 +193,7 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
     for (run_bits, max_small_runs) in [(6, 2), (7, usize::MAX)] {
         let reopen_index = |environment: &Environment| {
             let store = open_store(environment)?;
-            let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
+            let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.shared_files));
             let (trade_count, files) = latest.unwrap_or_default();
             let options = TradeIndexOptions { run_bits, max_small_runs };
             let index = TradeIndex::open(environment, &store, options, &files)?;
@@ -206,14 +206,14 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
                 insert_trades(&mut index, 0..400)?;
                 publish_checkpoint(&store, index.checkpoint(), 400)?;
                 *published_count = 400;
-                let small_runs = store.get_latest().unwrap().index_files;
+                let small_runs = store.get_latest().unwrap().shared_files;
                 let small_runs = Vec::from_iter(small_runs.iter().map(|file| file.get_info()));
                 drop((store, index));
                 let (store, mut index, _) = reopen_index(environment)?;
                 insert_trades(&mut index, 400..600)?;
                 publish_checkpoint(&store, index.checkpoint(), 600)?;
                 *published_count = 600;
-                let files = store.get_latest().unwrap().index_files;
+                let files = store.get_latest().unwrap().shared_files;
                 assert!(files.iter().all(|file| !small_runs.contains(&file.get_info())));
                 store.remove_unused_files().map(drop)
             },
@@ -327,7 +327,7 @@ async fn downloaded_index_is_exact_and_an_incomplete_one_is_detected() {
     let store = open_store(&environment).unwrap();
     let mut download = store.begin_download(source.get_latest().unwrap().to_manifest()).unwrap();
     run_download(&source, &mut download).unwrap();
-    let files = download.finish().unwrap().index_files;
+    let files = download.finish().unwrap().shared_files;
     let open = |files: &[StoredFile]| TradeIndex::open(&environment, &store, SMALL_RUNS, files);
     check_contents(&open(&files).unwrap(), 300).unwrap();
     for position in 0..files.len() {
@@ -373,7 +373,7 @@ async fn no_key_is_missed_while_other_threads_write_runs_and_checkpoints() {
                 .unwrap();
         }
     });
-    let files = store.get_latest().unwrap().index_files;
+    let files = store.get_latest().unwrap().shared_files;
     let reopened = TradeIndex::open(&environment, &store, options, &files).unwrap();
     check_contents(&reopened, 200_000).unwrap();
 }
@@ -405,7 +405,7 @@ async fn small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger() 
         insert_trades(&mut index, 0..1000).unwrap();
         publish_checkpoint(&store, index.checkpoint(), 1000).unwrap();
         let options = TradeIndexOptions { run_bits, ..TradeIndexOptions::default() };
-        let files = store.get_latest().unwrap().index_files;
+        let files = store.get_latest().unwrap().shared_files;
         let mut index = TradeIndex::open(&environment, &store, options, &files).unwrap();
         let (earlier_checkpoint, keys) =
             (index.checkpoint(), [build_trade(5)].map(|it| (it.0, it.1)));
@@ -413,7 +413,7 @@ async fn small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger() 
         insert_trades(&mut index, 1000..2000).unwrap();
         // There are few runs yet, so only the larger setting can have caused a rewrite.
         publish_checkpoint(&store, index.checkpoint(), 2000).unwrap();
-        let file_count = store.get_latest().unwrap().index_files.len();
+        let file_count = store.get_latest().unwrap().shared_files.len();
         assert!(file_count <= max_file_count, "{file_count} files after one insertion");
         (2..60)
             .for_each(|step| insert_trades(&mut index, step * 1000..step * 1000 + 1000).unwrap());
@@ -423,7 +423,7 @@ async fn small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger() 
         check_contents(&TradeIndex::open(&environment, &store, options, &files).unwrap(), 1000)
             .unwrap();
         publish_checkpoint(&store, index.checkpoint(), 60_000).unwrap();
-        let file_count = store.get_latest().unwrap().index_files.len();
+        let file_count = store.get_latest().unwrap().shared_files.len();
         assert!(file_count <= max_file_count, "{file_count} files");
         check_contents(&open_latest(&environment).unwrap().1, 60_000).unwrap();
     }

@@ -180,13 +180,13 @@ impl UnmatchedTrades {
 
     pub(super) fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
         writer.write_items(&self.freeze_times)?;
-        writer.write_items(self.trades.iter())
+        self.trades.write_pages(writer)
     }
 
     pub(super) fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
         Ok(Self {
             freeze_times: reader.collect_items::<(BatchId, u64), _>()?,
-            trades: reader.collect_items()?,
+            trades: TradeMap::read_pages(reader)?,
         })
     }
 }

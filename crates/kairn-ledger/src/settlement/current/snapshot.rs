@@ -15,7 +15,7 @@ use crate::{
         progress::SettlementOptions,
         register::{Register, SNAPSHOT_MAGIC},
     },
-    snapshot::{Sections, SnapshotReader, SnapshotWriter},
+    snapshot::{PageOutput, Sections, SnapshotReader, SnapshotWriter},
 };
 
 #[derive(Clone, Debug)]
@@ -32,8 +32,9 @@ pub(in crate::settlement) struct CurrentSnapshot {
 }
 
 impl CurrentSnapshot {
-    pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
-        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, Sections::default(), true)?;
+    pub fn write(self, writer: &mut dyn Write, pages: PageOutput) -> io::Result<()> {
+        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, Sections::default(), true)?
+            .with_pages(pages);
         writer.write_value(&(&self.chain, self.trade_counts))?;
         writer.write_items(&self.members)?;
         self.register.write_snapshot(&mut writer)?;
@@ -55,7 +56,9 @@ impl CurrentSettlement {
             outcomes: self.outcomes.clone(),
             uncredited_references: self.uncredited_references.clone(),
             open_batches: self.open_batches.clone(),
-            book: self.book.take_snapshot(),
+            book: self.book.take_snapshot(
+                self.options.choose_parallelism(self.pending_trade_count() as usize),
+            ),
         })
     }
 

@@ -1,6 +1,9 @@
 //! The stored form of the backlog: pages that seldom change, and a small header.
 
-use std::sync::Arc;
+use std::{
+    any::Any,
+    sync::{Arc, Weak},
+};
 
 use kairn_protocol::{
     BatchId, MemberId,
@@ -40,11 +43,29 @@ pub struct BacklogPage {
     records: Arc<Vec<Record>>,
 }
 
+impl BacklogPage {
+    /// While the result lives, a page at the same address has the same id and contents.
+    pub fn get_identity(&self) -> Weak<dyn Any + Send + Sync> {
+        Arc::downgrade(&self.records) as _
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct PageHeader {
     id: PageId,
-    /// Two bits for each record of the page: its index in `BLOCKER_CODES`.
+    /// Two bits for each record of the page: its index in `BLOCKER_CODES`. The low bits of the bytes are
+    /// those of the first quarter of the records, and so on, because that order is vectorised.
     blocker_codes: Vec<u8>,
+}
+
+fn pack_blockers(blockers: &[Option<Blocker>; PAGE_LENGTH], record_count: usize) -> Vec<u8> {
+    let mut codes = vec![0; record_count.div_ceil(BLOCKERS_PER_BYTE)];
+    for (quarter, shift) in blockers.chunks(codes.len()).zip([0, 2, 4, 6]) {
+        for (code, blocker) in codes.iter_mut().zip(quarter) {
+            *code |= blocker.map_or(0, |blocker| (blocker as u8).wrapping_add(1)) << shift;
+        }
+    }
+    codes
 }
 
 /// All the state of a backlog other than its pages.
@@ -88,16 +109,11 @@ impl Backlog {
     pub fn snapshot(&self) -> BacklogSnapshot {
         let (mut page_headers, mut pages) = (Vec::new(), Vec::new());
         for (shard, BacklogShard { store, .. }) in (0..).zip(&self.shards) {
-            let shard_pages = (0..).zip(&store.pages).zip(store.blockers.chunks(PAGE_LENGTH));
+            let shard_pages = (0..).zip(&store.pages).zip(store.blockers.as_chunks().0);
             for ((index, page), blockers) in shard_pages.filter(|it| it.0.1.trade_count > 0) {
                 let id = PageId { shard, index, version: page.version };
-                let bytes =
-                    blockers[..page.records.len()].chunks(BLOCKERS_PER_BYTE).map(|blockers| {
-                        let codes =
-                            blockers.iter().map(|it| it.map_or(0, |blocker| blocker as u8 + 1));
-                        codes.rfold(0, |byte, code| (byte << 2) | code)
-                    });
-                page_headers.push(PageHeader { id, blocker_codes: bytes.collect() });
+                let blocker_codes = pack_blockers(blockers, page.records.len());
+                page_headers.push(PageHeader { id, blocker_codes });
                 pages.push(BacklogPage { id, records: page.records.clone() });
             }
         }
@@ -175,8 +191,9 @@ fn restore_store<'a>(
         blockers.resize(pages.len() * PAGE_LENGTH, None);
         let mut trade_count = 0;
         for (offset, record) in records.iter().enumerate() {
-            let code =
-                (blocker_codes[offset / BLOCKERS_PER_BYTE] >> (offset % BLOCKERS_PER_BYTE * 2)) & 3;
+            let code = (blocker_codes[offset % blocker_codes.len()]
+                >> (offset / blocker_codes.len() * 2))
+                & 3;
             let blocker = *BLOCKER_CODES.get(usize::from(code)).ok_or_else(error)?;
             if blocker.is_some_and(|it| !is_valid_record(record, id.shard, it, member_count)) {
                 return Err(error());

@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, io};
 
 use kairn_netting::{
     Parallelism,
-    close::{Backlog, BacklogSnapshot, Collector, EligibleTrade, InvalidSnapshot},
+    close::{Backlog, BacklogSnapshot, Collector, EligibleTrade, InvalidSnapshot, TradeCopy},
 };
-use kairn_protocol::TradeNumber;
+use kairn_protocol::{TradeNumber, decode, encode_into};
 
 use super::{BatchTrades, Book, ParkedTrade};
 use crate::{
@@ -32,8 +32,7 @@ pub(in crate::settlement::current) struct BookSnapshot {
 struct BatchSnapshot {
     trades: BatchTrades,
     member_count: usize,
-    /// Each with whether it was withdrawn after the `Freeze`.
-    eligible: Vec<(EligibleTrade, bool)>,
+    eligible: TradeCopy,
 }
 
 impl BatchSnapshot {
@@ -42,7 +41,7 @@ impl BatchSnapshot {
         writer.write_value(&(batch_id, self.member_count))?;
         writer.write_items(accepted.iter().zip(causes))?;
         writer.write_items(earlier.iter())?;
-        writer.write_items(&self.eligible)
+        writer.write_items(self.eligible.iter_trades())
     }
 
     fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
@@ -62,7 +61,7 @@ impl BatchSnapshot {
 
     fn collect_trades(&self) -> Collector {
         let mut collector = Collector::default();
-        self.eligible.iter().for_each(|(eligible, _)| collector.add(*eligible));
+        self.eligible.iter_trades().for_each(|(eligible, _)| collector.add(eligible));
         collector
     }
 }
@@ -72,9 +71,10 @@ impl BookSnapshot {
         writer.write_value(&(self.batches.len(), &self.is_available, self.is_scan_due))?;
         self.batches.iter().try_for_each(|batch| batch.write(writer))?;
         writer.write_value(&self.backlog.header)?;
-        writer.write_items(&self.backlog.pages)?;
-        writer.write_items(self.parked.iter().map(|(_, parked)| parked))?;
-        writer.write_items(self.records.iter())?;
+        let pages = self.backlog.pages.iter().map(|page| (page.get_identity(), page));
+        writer.write_pages(pages, encode_into)?;
+        self.parked.write_pages(writer)?;
+        self.records.write_pages(writer)?;
         writer.write_items(&self.cancelled)
     }
 
@@ -82,14 +82,10 @@ impl BookSnapshot {
         let (batch_count, is_available, is_scan_due): (usize, _, _) = reader.read_value()?;
         let batches =
             (0..batch_count).map(|_| BatchSnapshot::read(reader)).collect::<io::Result<_>>()?;
-        let backlog = BacklogSnapshot {
-            header: reader.read_value()?,
-            pages: reader.collect_items::<kairn_netting::close::BacklogPage, _>()?,
-        };
-        let mut parked = TradeMap::default();
-        reader.read_items(|it: ParkedTrade| parked.insert(it.submitted.trade.number, it))?;
-        let (records, cancelled) =
-            (reader.collect_items()?, reader.collect_items::<TradeNumber, _>()?);
+        let mut backlog = BacklogSnapshot { header: reader.read_value()?, pages: Vec::new() };
+        reader.read_pages(|bytes| decode(bytes).map(|page| backlog.pages.push(page)))?;
+        let (parked, records) = (TradeMap::read_pages(reader)?, TradeMap::read_pages(reader)?);
+        let cancelled = reader.collect_items::<TradeNumber, _>()?;
         Ok(Self { batches, backlog, parked, records, cancelled, is_available, is_scan_due })
     }
 
@@ -101,7 +97,9 @@ impl BookSnapshot {
                 stored.member_count,
                 parallelism,
             );
-            for (eligible, _) in stored.eligible.iter().filter(|(_, is_withdrawn)| *is_withdrawn) {
+            for (eligible, _) in
+                stored.eligible.iter_trades().filter(|(_, is_withdrawn)| *is_withdrawn)
+            {
                 batch.withdraw(&eligible.trade);
             }
             (stored.trades, batch)
@@ -126,16 +124,16 @@ impl BookSnapshot {
 
 impl Book {
     /// It omits the closed batch.
-    pub fn take_snapshot(&self) -> BookSnapshot {
+    pub fn take_snapshot(&self, parallelism: Parallelism) -> BookSnapshot {
         let frozen = self.frozen.iter().map(|(trades, batch)| BatchSnapshot {
             trades: trades.clone(),
             member_count: batch.member_count(),
-            eligible: batch.iter_trades().collect(),
+            eligible: batch.copy_trades(parallelism),
         });
         let collecting = BatchSnapshot {
             trades: self.collecting.clone(),
             member_count: self.is_available.len(),
-            eligible: self.collector.iter_trades().map(|eligible| (eligible, false)).collect(),
+            eligible: self.collector.copy_trades(parallelism),
         };
         BookSnapshot {
             batches: frozen.chain([collecting]).collect(),
@@ -152,7 +150,8 @@ impl Book {
 /// A clone rebuilds every index, so it takes time in proportion to the trades.
 impl Clone for Book {
     fn clone(&self) -> Self {
-        let book = self.take_snapshot().restore_book(Parallelism::Sequential);
+        let book =
+            self.take_snapshot(Parallelism::Sequential).restore_book(Parallelism::Sequential);
         Self { closed: self.closed.clone(), ..book.expect("the book's own snapshot is valid") }
     }
 }
