@@ -10,6 +10,7 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import sys
 import threading
 import time
@@ -45,7 +46,7 @@ class Rehearsal:
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
         self.old_executable: Path = arguments.old_executable.resolve()
         self.new_executable: Path = arguments.new_executable.resolve()
-        self.rules_version: int | None = arguments.rules
+        self.rules_version: int = arguments.rules
         self.early_member_count: int = arguments.early_members
         self.replicas = [f"replicas/{index + 1}" for index in range(arguments.replicas)]
         self.network = LocalNetwork(directory, self.old_executable)
@@ -64,9 +65,9 @@ class Rehearsal:
         with ThreadPoolExecutor() as executor:
             self.load_futures = [executor.submit(self.run_load, bic) for bic in TRADING_MEMBERS]
             try:
-                self.upgrade_nodes()
-                if self.rules_version is not None:
-                    self.activate_rules()
+                self.upgrade_replicas()
+                self.activate_rules()
+                self.check_old_release_refused()
             finally:
                 self.load_stop_event.set()
         self.check_old_state()
@@ -181,23 +182,24 @@ class Rehearsal:
             self.offices.withdraw_cash(bic, 100, f"old-{bic}")
             self.offices.book_events(bic)
 
-    def upgrade_nodes(self) -> None:
+    def upgrade_replicas(self) -> None:
         self.network.executable = self.new_executable
         self.network.run_command("audit")
         self.network.run_command("backup", "second-backup")
-        members = [f"members/{bic}" for bic in MEMBERS]
-        nodes = members[: self.early_member_count] + self.replicas
-        nodes += members[self.early_member_count :]
-        for index, node in enumerate(nodes):
+        for index, node in enumerate(self.replicas):
             self.deposit_asset(SELLER, FUNDED_ISIN, index + 1)
-            if node == self.replicas[-1] and self.rules_version is not None:
+            if node == self.replicas[-1]:
                 self.check_activation_refused("replica")
-            if node == members[-1] and self.rules_version is not None:
-                self.check_activation_refused(MEMBERS[-1])
             if node == self.replicas[0]:
                 self.install_release(node, self.new_executable)
                 self.install_release(node, self.old_executable)
             self.install_release(node, self.new_executable)
+
+    def restart_members(self, bics: tuple[str, ...]) -> None:
+        for bic in bics:
+            self.print_step(f"restarting {bic} with {self.new_executable}")
+            self.network.stop_node(f"members/{bic}")
+            self.network.start_node(f"members/{bic}", self.new_executable)
 
     def install_release(self, node: str, executable: Path) -> None:
         self.print_step(f"restarting {node} with {executable}")
@@ -245,8 +247,26 @@ class Rehearsal:
             batch = network.run_command("batch", network.get_settled_batch() - 1)
             check_equal("rules_version", batch["certificate"]["result"]["rules_version"], version)
 
+        self.restart_members(MEMBERS[: self.early_member_count])
         network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
         network.wait_for_check(check_certified_rules)
+        self.restart_members(MEMBERS[self.early_member_count :])
+        for bic in MEMBERS:
+            self.wait_for_member(bic)
+        self.check_settlement()
+
+    def check_old_release_refused(self) -> None:
+        self.print_step("checking that the old release refuses a replica's directory")
+        network, node = self.network, self.replicas[0]
+        network.stop_node(node)
+        command = [self.old_executable, "replica", "--config", network.get_config_path(node)]
+        result = subprocess.run(
+            command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
+        )
+        self.print_step(result.stderr.strip().splitlines()[-1])
+        check_equal("the refusal", "which this release cannot read" in result.stderr, True)
+        network.start_node(node, self.new_executable)
+        network.wait_for_replicas(len(self.replicas))
         self.check_settlement()
 
     def rebuild_members(self) -> None:
@@ -322,16 +342,14 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_executable", type=Path, help="kairn of the previous release")
     parser.add_argument("new_executable", type=Path, help="kairn of the new release")
-    parser.add_argument(
-        "--rules", type=int, help="the rules version to activate, if the new release has one"
-    )
+    parser.add_argument("--rules", type=int, default=6, help="the rules version to activate")
     parser.add_argument("--replicas", type=int, choices=(3, 5, 7), default=3)
     parser.add_argument(
         "--early-members",
         type=int,
         choices=range(len(MEMBERS)),
         default=1,
-        help="the number of member nodes that upgrade before the replicas",
+        help="the number of member nodes that restart before the activation",
     )
     arguments = parser.parse_args()
     for executable in (arguments.old_executable, arguments.new_executable):

@@ -1,6 +1,7 @@
 //! Replicas with an empty, damaged or failing disk, or with a wrong result.
 
 mod history;
+mod waiting_trades;
 
 use std::path::PathBuf;
 

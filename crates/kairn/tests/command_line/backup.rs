@@ -126,6 +126,36 @@ pub fn start_restored_cluster(workspace: &mut Workspace) {
 }
 
 #[test]
+fn a_backup_has_the_files_of_waiting_trades_and_verifies_them() {
+    let mut workspace = start_settling_network();
+    // The seller has 99 units left.
+    let trade_ids = Vec::from_iter((0..300).map(|index| format!("SHORT-{index}")));
+    assert_eq!(workspace.submit_purchases(&trade_ids)["accepted"], 300);
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "100");
+    workspace.wait_for_snapshot();
+    workspace.get_text("backup backup");
+    let files = fs::read_dir(workspace.get_path("backup/snapshots/files")).unwrap();
+    let mut paths = files.map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| fs::read(path).unwrap().starts_with(b"KAIRNPAG")).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(path, bytes).unwrap();
+    workspace.expect_error("backup backup --verify-only", 1, "is corrupt");
+    workspace.get_text("backup backup");
+
+    for bic in MEMBERS {
+        workspace.kill_node(&format!("members/{bic}"));
+        remove_data(&workspace, &format!("members/{bic}"));
+    }
+    start_restored_cluster(&mut workspace);
+    MEMBERS.iter().for_each(|bic| workspace.start_member(bic));
+    workspace.get_text(&format!("deposit {SELLER} {ISIN} 201"));
+    resume_after_loss(&workspace);
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "301");
+    workspace.wait_until("audit", |audit| audit["settled"] == 301);
+}
+
+#[test]
 fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
     let mut workspace = Workspace::start_trading_network("");
     workspace.get_text(&format!("authorise EUR 100 --as {BUYER}"));
