@@ -195,12 +195,6 @@ class Rehearsal:
                 self.install_release(node, self.old_executable)
             self.install_release(node, self.new_executable)
 
-    def restart_members(self, bics: tuple[str, ...]) -> None:
-        for bic in bics:
-            self.print_step(f"restarting {bic} with {self.new_executable}")
-            self.network.stop_node(f"members/{bic}")
-            self.network.start_node(f"members/{bic}", self.new_executable)
-
     def install_release(self, node: str, executable: Path) -> None:
         self.print_step(f"restarting {node} with {executable}")
         self.network.stop_node(node)
@@ -247,10 +241,17 @@ class Rehearsal:
             batch = network.run_command("batch", network.get_settled_batch() - 1)
             check_equal("rules_version", batch["certificate"]["result"]["rules_version"], version)
 
-        self.restart_members(MEMBERS[: self.early_member_count])
+        members = [f"members/{bic}" for bic in MEMBERS]
+        for node in members[: self.early_member_count]:
+            network.stop_node(node)
+            network.start_node(node, self.new_executable)
         network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
+        for node in members[self.early_member_count :]:
+            network.wait_for_failure(node, "upgrade it to release")
+        self.print_step("the old member nodes have stopped, and start with the new release")
+        for node in members[self.early_member_count :]:
+            network.start_node(node, self.new_executable)
         network.wait_for_check(check_certified_rules)
-        self.restart_members(MEMBERS[self.early_member_count :])
         for bic in MEMBERS:
             self.wait_for_member(bic)
         self.check_settlement()

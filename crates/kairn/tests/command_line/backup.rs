@@ -140,7 +140,7 @@ fn a_backup_has_the_files_of_waiting_trades_and_verifies_them() {
     let mut bytes = fs::read(&path).unwrap();
     bytes[100] ^= 1;
     fs::write(path, bytes).unwrap();
-    workspace.expect_error("backup backup --verify-only", 1, "is corrupt");
+    workspace.expect_error("backup backup --verify-only", 1, "is absent or damaged");
     workspace.get_text("backup backup");
 
     for bic in MEMBERS {

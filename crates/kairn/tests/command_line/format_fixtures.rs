@@ -95,13 +95,26 @@ fn check_members(workspace: &mut Workspace, format_version: u32) {
     workspace.wait_until("audit", |audit| audit["settled"] == 103);
 }
 
+/// Resumes settlement, activates the newest rules, and waits until both member nodes are ready.
+fn activate_rules(workspace: &mut Workspace) {
+    // The ledger's clock then stays near the fixture's date.
+    workspace.get_text("operator parameters --batch-interval-ms 300 --max-clock-step-ms 600");
+    workspace.get_text("operator parameters --funding-timeout-ms 300");
+    workspace.get_text("operator resume");
+    workspace.activate_newest_rules();
+    assert_eq!(workspace.wait_until("status", |_| true)["rules_version"], RULES_VERSION);
+    for bic in [BUYER, SELLER] {
+        workspace.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
+    }
+}
+
 /// `scripts/upgrade-format-fixture` has made the directories of `workspace`.
 fn check_upgraded_directories(mut workspace: Workspace, format_version: u32) {
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
     let audit = workspace.get_json("audit");
     assert_eq!([&audit["settled"], &audit["pending"]], [100, 2]);
-    [BUYER, SELLER].iter().for_each(|bic| workspace.start_member(bic));
+    activate_rules(&mut workspace);
     // Format 1 stored no settled trade.
     let csv = workspace.get_text(&format!("statement {} --as {BUYER}", workspace.trade_date));
     assert_eq!(csv.contains("\nmissing_trades,"), format_version == 1);
@@ -132,15 +145,7 @@ fn check_restored_backup(format_version: u32) {
     assert_eq!([&audit["settled"], &audit["pending"]], [100, 1]);
     assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
 
-    // The ledger's clock then stays near the fixture's date.
-    workspace.get_text("operator parameters --batch-interval-ms 300 --max-clock-step-ms 600");
-    workspace.get_text("operator parameters --funding-timeout-ms 300");
-    workspace.get_text("operator resume");
-    workspace.activate_newest_rules();
-    assert_eq!(workspace.wait_until("status", |_| true)["rules_version"], RULES_VERSION);
-    for bic in [BUYER, SELLER] {
-        workspace.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
-    }
+    activate_rules(&mut workspace);
     check_members(&mut workspace, format_version);
 }
 

@@ -206,23 +206,37 @@ fn data_directories_of_0_6_0_open_whole() {
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "42");
 }
 
-/// Follows the runbook "After a loss of data".
+fn restore_replica(workspace: &Workspace, backup: &str) {
+    fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
+    let config = "network/replicas/1/replica.toml";
+    workspace.get_text(&format!("restore {backup} --config {config} --allow-lost-majority"));
+}
+
+/// Follows the runbooks "A ledger with earlier rules" and "After a loss of data".
 #[test]
 fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
     workspace.get_text("backup backup --verify-only");
-    fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
-    workspace
-        .get_text("restore backup --config network/replicas/1/replica.toml --allow-lost-majority");
+    restore_replica(&workspace, "backup");
     start_and_audit_replica(&mut workspace, 0);
-    workspace.get_text("operator allow-withdrawals");
     for bic in MEMBERS {
+        workspace.get_text(&format!("operator suspend {bic}"));
         fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
     }
-    // The restore has stopped every member's funding, so these batches settle nothing.
+    workspace.start_batches();
     workspace.get_text("operator resume");
-    activate_rules(&mut workspace);
-    workspace.get_text("operator pause");
+    workspace.wait_until("operator activate-rules 6", |it| it["is_active"] == true);
+    workspace.get_text("backup second-backup");
+    workspace.kill_node("replicas/1");
+    restore_replica(&workspace, "second-backup");
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(1);
+    for bic in MEMBERS {
+        workspace.get_text(&format!("operator reinstate {bic} --force"));
+        workspace.start_member(bic);
+    }
+    workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "allow-withdrawals");
+    workspace.get_text("operator allow-withdrawals");
     MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     repeat_stored_requests(&workspace);
     workspace.wait_for_holding(BUYER, "EUR", "balance", "8700");

@@ -220,6 +220,8 @@ pub async fn activate_rules(
     let result = client.execute(&Command::ActivateRules { version, first_batch }).await;
     if let Err(rejection @ ClientError::Rejected(_)) = &result
         && Rules::new(version).has(Capability::MemberRulesReports)
+        // Members report later rules only after their activation.
+        && !Rules::new(version).has(Capability::OrderedStreams)
         && let Ok(bics) = list_outdated_members(client, version).await
         && !bics.is_empty()
     {

@@ -29,9 +29,13 @@ impl Workspace {
     pub fn activate_newest_rules(&mut self) {
         [BUYER, SELLER].iter().for_each(|bic| self.start_waiting_member(bic));
         self.start_batches();
-        self.wait_until(&format!("operator activate-rules {RULES_VERSION}"), |it| {
-            it["is_active"] == true
-        });
+        let active_version = self.wait_until("status", |_| true)["rules_version"].as_u64().unwrap();
+        // Rules 6 can follow only rules 5.
+        for version in (active_version + 1).max(5)..=RULES_VERSION.into() {
+            self.wait_until(&format!("operator activate-rules {version}"), |it| {
+                it["is_active"] == true
+            });
+        }
     }
 }
 
