@@ -235,7 +235,7 @@ fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
         workspace.get_text(&format!("operator reinstate {bic} --force"));
         workspace.start_member(bic);
     }
-    workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "allow-withdrawals");
+    workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "withdrawals are blocked");
     workspace.get_text("operator allow-withdrawals");
     MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     repeat_stored_requests(&workspace);
