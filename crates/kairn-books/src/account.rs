@@ -7,8 +7,9 @@ use std::{
 
 use kairn_protocol::{
     AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Capability, Command, CommandStream,
-    Digest, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey,
-    RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber, extend_movements_digest,
+    Digest, Holding, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey,
+    RequestKey, RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber,
+    extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,16 +44,6 @@ pub struct PartyInstructions {
 pub struct TradeInstructions {
     pub own: PartyInstructions,
     pub counterparty: PartyInstructions,
-}
-
-impl TradeInstructions {
-    /// Returns whether the trade is held or cancelled.
-    pub(crate) fn is_withheld(self) -> bool {
-        let Self { own, counterparty } = self;
-        own.is_held
-            || counterparty.is_held
-            || (own.is_cancel_requested && counterparty.is_cancel_requested)
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -90,6 +81,25 @@ pub(crate) enum AccountChange {
     PermissionsReset,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
+}
+
+impl AccountChange {
+    /// Returns whether it may park a trade, or end that.
+    pub fn affects_eligibility(&self) -> bool {
+        matches!(
+            self,
+            Self::Instructed { .. }
+                | Self::ConflictHeld(_)
+                | Self::RecordSet { .. }
+                | Self::EligibilityActivated(..)
+                | Self::AvailabilityChanged(..)
+                | Self::SuspensionChanged(_)
+                | Self::CommandApplied(
+                    Command::Hold { .. } | Command::Release { .. } | Command::Cancel { .. },
+                    _
+                )
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -289,6 +299,19 @@ impl Account {
             AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
         }
         Ok(())
+    }
+
+    /// See [`crate::Books::compute_holdings`].
+    pub fn compute_holdings(&self) -> Vec<Holding> {
+        let (balances, caps) = (&self.balances, &self.standing_caps);
+        let assets: BTreeSet<_> = balances.iter_assets().chain(caps.iter_assets()).collect();
+        let to_holding = |asset| Holding {
+            asset,
+            balance: balances.get(asset),
+            reserved: 0,
+            standing_cap: caps.get(asset),
+        };
+        assets.into_iter().map(to_holding).collect()
     }
 
     pub fn compute_movements_digest(&self) -> Digest {

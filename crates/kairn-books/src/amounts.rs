@@ -1,5 +1,7 @@
 //! A member's balances or standing caps.
 
+use std::sync::Arc;
+
 use kairn_protocol::{AssetAmount, AssetId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -7,10 +9,10 @@ use super::BooksError;
 
 /// Non-zero amounts in ascending order of asset.
 ///
-/// Verifying a statement copies the account, and reads and replaces much of it in order of asset.
-/// An array does each of those in one pass.
+/// Verifying a statement reads and replaces much of it in order of asset, which an array does in one pass.
+/// Clones share it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amounts(Vec<AssetAmount>);
+pub struct Amounts(Arc<Vec<AssetAmount>>);
 
 impl Amounts {
     pub fn get(&self, asset: AssetId) -> u64 {
@@ -40,10 +42,12 @@ impl Amounts {
 
     pub fn set(&mut self, asset: AssetId, amount: u64) {
         match (self.find_index(asset), amount) {
-            (Ok(index), 0) => drop(self.0.remove(index)),
-            (Ok(index), _) => self.0[index].amount = amount,
+            (Ok(index), 0) => drop(Arc::make_mut(&mut self.0).remove(index)),
+            (Ok(index), _) => Arc::make_mut(&mut self.0)[index].amount = amount,
             (Err(_), 0) => {}
-            (Err(index), _) => self.0.insert(index, AssetAmount { asset, amount }),
+            (Err(index), _) => {
+                Arc::make_mut(&mut self.0).insert(index, AssetAmount { asset, amount })
+            }
         }
     }
 
@@ -66,7 +70,7 @@ impl Amounts {
             }
         }
         merged.extend(old_items);
-        self.0 = merged;
+        self.0 = Arc::new(merged);
     }
 
     /// Replaces the amount of each item's asset, in turn, with `change(item, amount)`. An error

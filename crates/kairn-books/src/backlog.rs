@@ -1,10 +1,6 @@
 //! The member's rolled trades, and their nets. A batch reads only the trades that it lists.
 
-use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
     BacklogSummary, BatchId, FundingCall, RollReason, Side, TradeNumber, TradeTerms,
@@ -27,9 +23,8 @@ pub struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
 /// Derived from the [`Backlog`] of the checkpoint.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BacklogNets {
+    /// The carried trades of rules 4 and 5.
     pub carried: NetTotals,
-    /// The carried trades that rolled for the member's own lack of cover.
-    pub uncovered: NetTotals,
     pub summary: BacklogSummary,
     /// The sum of [`get_waiting_payment`].
     pub waiting_payments: u128,
@@ -54,17 +49,6 @@ impl Backlog {
         self.0.values().map(|table| &**table)
     }
 
-    pub(crate) fn iter_tables_in(
-        &self,
-        batch_ids: RangeInclusive<BatchId>,
-    ) -> impl Iterator<Item = &TradeTable> {
-        self.0.range(batch_ids).map(|(_, table)| &**table)
-    }
-
-    pub(crate) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {
-        Arc::downgrade(&self.0)
-    }
-
     pub fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {
         self.0.get(&batch_id).map(|table| &**table)
     }
@@ -74,7 +58,7 @@ impl Backlog {
     }
 
     pub(crate) fn compute_nets(&self) -> BacklogNets {
-        let [mut carried, mut uncovered] = [(); 2].map(|()| Net::default());
+        let mut carried = Net::default();
         let (mut summary, mut waiting_payments) = (BacklogSummary::default(), 0);
         for table in self.iter_tables() {
             for index in table.iter_indexes(|_| true) {
@@ -83,18 +67,10 @@ impl Backlog {
                     get_waiting_payment(table.get_terms(index), table.get_roll_reason(index));
                 if table.is_carried(index) {
                     carried.add_trade(table.get_terms(index));
-                    if table.get_roll_reason(index).is_some_and(RollReason::is_own_shortage) {
-                        uncovered.add_trade(table.get_terms(index));
-                    }
                 }
             }
         }
-        BacklogNets {
-            carried: carried.compute_totals(),
-            uncovered: uncovered.compute_totals(),
-            summary,
-            waiting_payments,
-        }
+        BacklogNets { carried: carried.compute_totals(), summary, waiting_payments }
     }
 
     pub(crate) fn build_index(&self) -> KeyIndex {
@@ -115,8 +91,10 @@ impl Backlog {
         key_index: &mut KeyIndex,
     ) {
         if let Some(carried) = get_carried(call) {
-            self.set_carried(call.retried.iter(), true);
-            self.set_carried(carried.withdrawn.iter(), false);
+            self.update_rows(call.retried.iter(), |table, index| table.set_carried(index, true));
+            self.update_rows(carried.withdrawn.iter(), |table, index| {
+                table.set_carried(index, false)
+            });
         }
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = self.get_table_mut(rows[0].0).expect("the table was located");
@@ -146,14 +124,19 @@ impl Backlog {
         }
     }
 
-    fn set_carried(&mut self, numbers: impl Iterator<Item = TradeNumber>, is_carried: bool) {
+    /// Passes the table and the index of each of the ascending, pending `numbers` to `update`.
+    pub(crate) fn update_rows(
+        &mut self,
+        numbers: impl Iterator<Item = TradeNumber>,
+        update: impl Fn(&mut TradeTable, usize),
+    ) {
         let mut numbers = numbers.peekable();
         while let Some(batch_id) = numbers.peek().map(|number| number.batch_id()) {
             let (table, mut index) = (self.get_table_mut(batch_id), 0);
             let table = table.expect("the table was located");
             while let Some(number) = numbers.next_if(|number| number.batch_id() == batch_id) {
                 index = table.find_pending(number, index).expect("the trade was located");
-                table.set_carried(index, is_carried);
+                update(table, index);
             }
         }
     }

@@ -39,12 +39,10 @@ pub(crate) struct CancelledJoin {
 impl Books {
     /// Returns the funding calls of the unsettled batches, oldest first.
     pub fn list_calls(&self) -> Vec<CallState> {
-        let is_current = self.account.current.activation_batch.is_some()
-            || self.settled_rules.has(kairn_protocol::Capability::EligibleTrades);
         let mut gross_cash = self.backlog_nets.waiting_payments;
         let calls = self.frozen.iter().map(|batch| {
             let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
-            gross_cash = batch.gross_payments + if is_current { gross_cash } else { 0 };
+            gross_cash += batch.gross_payments;
             CallState {
                 call: batch.full_call.clone(),
                 call_digest: batch.call_digest,
@@ -92,8 +90,6 @@ impl Books {
             carried,
             full_call,
             account: self.frozen.is_empty().then(|| self.account.clone()),
-            is_overlapping: !self.frozen.is_empty()
-                || self.last_statement_batch < self.checkpoint.settled_batch,
             call_digest: call.compute_digest(self.checkpoint.member),
             call,
             freeze_index,
@@ -153,9 +149,8 @@ impl Books {
                 let authorisation = self.account.authorisations.get(&batch_id);
                 batch.authorised_cash = authorisation.map(|authorisation| authorisation.cash_cap);
             }
-            _ if self.account.deferred_effects.contains_key(&batch_id) => {
-                self.restore_cover(batch_id)
-            }
+            // The checkpoint already holds its outcome.
+            _ if self.account.deferred_effects.contains_key(&batch_id) => {}
             _ => return Err(BooksError::UnexpectedBatch(batch_id)),
         }
         self.add_change(AccountChange::FundingClosed(batch_id))

@@ -3,20 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, Rules,
-    TradeDate, TradeNumber,
+    BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, Rules, TradeDate,
+    TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Backlog,
-    account::Account,
-    calls::CancelledJoin,
-    late_trades::LateTrades,
-    legacy::EarlyRequests,
-    shortfalls::{BatchCover, ShortageReasons},
-    trade_table::MatchState,
-    tried_batches::TriedBatch,
+    Backlog, account::Account, calls::CancelledJoin, explanation::Cover, late_trades::LateTrades,
+    legacy::EarlyRequests, trade_table::MatchState,
 };
 use crate::signers::SignerHistory;
 
@@ -34,7 +28,6 @@ pub struct Checkpoint {
     pub date: TradeDate,
     #[serde(with = "crate::backlog::with_versions")]
     pub backlog: Backlog,
-    pub(crate) shortfalls: Vec<(AssetId, u128)>,
     #[serde(with = "crate::account::with_current")]
     pub(crate) account: Account,
     pub extension: CheckpointExtension,
@@ -78,22 +71,8 @@ pub struct CheckpointExtension {
     /// In ascending order of batch and number.
     pub(crate) cancelled_joins: Vec<CancelledJoin>,
     pub(crate) settings: Settings,
-    /// Present only from rules 4.
-    pub(crate) shortage_reasons: Option<ShortageReasons>,
-    /// The cover of the last informative batch, if `settled_batch` lacked the backlog or `tried_batches` has
-    /// an item. Otherwise the stream rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
-    #[serde(
-        deserialize_with = "kairn_protocol::read_optional_end",
-        skip_serializing_if = "Option::is_none"
-    )]
-    pub(crate) last_cover: Option<Arc<BatchCover>>,
-    /// The last batch with the backlog, unless `last_cover` is its cover, and the recent batches without the
-    /// backlog whose rolled trades no batch carries yet. Empty before rules 4.
-    #[serde(
-        deserialize_with = "kairn_protocol::read_optional_end",
-        skip_serializing_if = "Vec::is_empty"
-    )]
-    pub(crate) tried_batches: Vec<TriedBatch>,
+    /// What the close of `settled_batch` left, if a trade is unsettled after it.
+    pub(crate) cover: Option<Arc<Cover>>,
 }
 
 impl Checkpoint {
@@ -106,7 +85,6 @@ impl Checkpoint {
             signers: SignerHistory::new(genesis),
             date: TradeDate(0),
             backlog: Backlog::default(),
-            shortfalls: Vec::new(),
             account: Account::new(Rules::new(genesis.rules_version)),
             extension: CheckpointExtension {
                 settings: Settings::from(&genesis.parameters),

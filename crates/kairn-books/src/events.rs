@@ -139,8 +139,6 @@ impl Books {
             }
             // The checkpoint already holds the outcome of the batches that froze before its cursor.
             Event::Settled(certified) => {
-                self.settled_rules = Rules::new(certified.certificate.result.rules_version);
-                self.last_statement_batch = certified.certificate.result.batch_id;
                 if certified.certificate.result.batch_id > self.checkpoint.settled_batch {
                     self.settle_batch(log_index, *certified, observer, update)?;
                 }
@@ -163,6 +161,9 @@ impl Books {
     }
 
     pub(crate) fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
+        if change.affects_eligibility() {
+            self.invalidate_shortfalls();
+        }
         self.account.apply_change(&change)?;
         self.collecting.changes.push(change);
         Ok(())

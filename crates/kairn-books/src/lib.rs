@@ -20,6 +20,7 @@ mod calls;
 mod checkpoint;
 mod error;
 mod events;
+mod explanation;
 mod instructions;
 mod key_index;
 mod late_trades;
@@ -29,17 +30,18 @@ mod net;
 mod observer;
 mod outcomes;
 mod parking;
-mod rolled_trades;
 mod rows;
 mod settlement;
-mod shortfalls;
 mod signers;
 mod trade_table;
-mod tried_batches;
 mod verification;
 mod views;
 
-use std::{collections::VecDeque, iter::Peekable, sync::Arc};
+use std::{
+    collections::VecDeque,
+    iter::Peekable,
+    sync::{Arc, OnceLock},
+};
 
 pub use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
@@ -48,9 +50,12 @@ pub use backlog::Backlog;
 pub use calls::CallState;
 pub use checkpoint::Checkpoint;
 pub use error::BooksError;
+pub use explanation::{
+    BooksSnapshot, Case, Exposure, Exposures, RefinedReasons, RollExplanation, Shortfalls,
+};
 use kairn_protocol::{
     AssetAmount, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall,
-    Genesis, LogIndex, MemberId, Parameters, Position, RecordedCommand, RequestVersion, Rules,
+    Genesis, LogIndex, MemberId, Parameters, Position, RecordedCommand, RequestVersion,
     SubmissionNotice, TradeDate, TradeNumber,
 };
 pub use late_trades::LateTrade;
@@ -61,7 +66,6 @@ pub use legacy::{
 pub use net::add_positions;
 pub use observer::Observer;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
-pub use rolled_trades::{CurrentShortfalls, NetworkConditions, RolledTrades, RolledTradesVersion};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use signers::SignerHistory;
@@ -74,7 +78,6 @@ use self::{
     key_index::KeyIndex,
     legacy::CarriedRecorder,
     net::{Net, NetTotals},
-    shortfalls::BatchCover,
     trade_table::TradeTable,
 };
 
@@ -99,8 +102,6 @@ struct FrozenBatch {
     carried: Option<NetTotals>,
     /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
     account: Option<Account>,
-    /// Whether the batch froze before the previous one settled.
-    is_overlapping: bool,
     call: Arc<FundingCall>,
     /// `call`, with the carried trades in its positions.
     full_call: Arc<FundingCall>,
@@ -118,13 +119,9 @@ pub struct Books {
     late_index: KeyIndex,
     /// The versions of the holds (false) and disputes (true) in the rows of the last group.
     row_instructions: FxHashMap<(TradeNumber, bool), RequestVersion>,
-    /// The cover of the last informative batch.
-    last_cover: Option<Arc<BatchCover>>,
-    /// The rules of the last statement in the stream.
-    settled_rules: Rules,
-    /// The batch of that statement. After a restart, it is lower than the checkpoint's until the stream
-    /// repeats that statement.
-    last_statement_batch: BatchId,
+    /// The result of the last scan of the backlog, which a [`BooksSnapshot`] can fill in.
+    shortfalls: Arc<OnceLock<Arc<Shortfalls>>>,
+    last_explanation: Option<(BatchId, Arc<RollExplanation>)>,
     carried_recorder: CarriedRecorder,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
@@ -157,9 +154,18 @@ pub struct StatementRecord {
     /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
     pub trades: Option<Arc<trade_table::Rows>>,
-    /// Present if the batch carried a trade of the member.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub carried: Option<CarriedRecord>,
+    pub detail: StatementDetail,
+}
+
+/// What the books computed for a batch, and its call or statement omits. Release 0.6.0 stored an `Option`, which has
+/// the encoding of the first two variants.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum StatementDetail {
+    #[default]
+    None,
+    Carried(CarriedRecord),
+    Explained(Arc<RollExplanation>),
 }
 
 impl StatementRecord {
@@ -171,9 +177,14 @@ impl StatementRecord {
         const CERTIFICATE_BYTES: usize = 1024;
         let amount_count: usize = self.movements.iter().map(|it| it.amounts.len() + 2).sum();
         let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
+        let detail_bytes = match &self.detail {
+            StatementDetail::None => 0,
+            StatementDetail::Carried(carried) => size_of_val(&*carried.positions),
+            StatementDetail::Explained(explanation) => size_of_val(&*explanation.shortfalls),
+        };
         CERTIFICATE_BYTES
             + trade_bytes
-            + self.carried.as_ref().map_or(0, |carried| size_of_val(&*carried.positions))
+            + detail_bytes
             + self.certified.statement.len()
             + amount_count * size_of::<AssetAmount>()
     }
@@ -204,9 +215,8 @@ impl Books {
             backlog_index: checkpoint.backlog.build_index(),
             late_index: checkpoint.extension.late_trades.build_index(),
             row_instructions: FxHashMap::default(),
-            last_cover: checkpoint.extension.last_cover.clone(),
-            settled_rules: Rules::FIRST,
-            last_statement_batch: BatchId(0),
+            shortfalls: Arc::default(),
+            last_explanation: None,
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),

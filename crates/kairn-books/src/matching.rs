@@ -28,6 +28,9 @@ impl Books {
         let previous = table.get_match_state(index);
         let state = change(table, index, previous);
         table.set_match_state(index, state);
+        if table.get_roll_reason(index).is_some_and(crate::backlog::is_shortage) {
+            self.invalidate_shortfalls();
+        }
         if state != previous && number.batch_id() != self.collecting_batch {
             self.checkpoint.extension.match_undo_log.push((log_index, number, previous));
         }

@@ -1,26 +1,8 @@
 //! Why a pending trade is not eligible, from the member's stream alone.
 
-use kairn_protocol::{MemberId, RollReason, TradeNumber, TradeTerms};
+use kairn_protocol::{MemberId, RollReason};
 
-use crate::{PendingTrade, TradeInstructions, account::Account};
-
-/// A [`PendingTrade`] without its id, which a scan of a large backlog need not read.
-#[derive(Clone, Copy)]
-pub(crate) struct TradeState {
-    pub number: TradeNumber,
-    pub terms: TradeTerms,
-    pub roll_reason: Option<RollReason>,
-    pub is_own_submission: bool,
-    pub is_unmatched: bool,
-}
-
-impl From<&PendingTrade> for TradeState {
-    fn from(&PendingTrade { trade, roll_reason, is_unmatched, .. }: &PendingTrade) -> Self {
-        let (number, terms, is_own_submission) =
-            (trade.number, trade.terms, trade.is_own_submission);
-        Self { number, terms, roll_reason, is_own_submission, is_unmatched }
-    }
-}
+use crate::{TradeInstructions, account::Account, trade_table::TradeState};
 
 impl Account {
     /// Returns the first cause that parks a trade of `member`, in the order of the ledger.

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{Capability, CertifiedStatement, LogIndex, Rules, TradeDate};
+use kairn_protocol::{CertifiedStatement, LogIndex, Rules, TradeDate};
 
 use super::{
-    AccountChange, Books, BooksError, BooksUpdate, StatementRecord,
+    AccountChange, Books, BooksError, BooksUpdate, RollExplanation, StatementDetail,
+    StatementRecord,
     outcomes::{BatchTrades, SettledBatch},
     verification::VerifiedBatch,
 };
@@ -74,32 +75,29 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        let (cover, is_backlog_carried) = (
-            Arc::new(verified.cover),
-            Rules::new(result.rules_version).has(Capability::CarriedBacklog),
-        );
-        let has_backlog = cover.has_backlog;
-        let has_new_uncovered = is_backlog_carried
-            && verified.outcomes.new_rolled.iter().any(|it| it.1.is_own_shortage());
-        if verified.shortfalls.is_some() || cover.is_informative() || has_new_uncovered {
-            if is_backlog_carried {
-                self.update_tried_batches(&cover);
-            }
-            self.last_cover = Some(cover);
-        }
-        let checkpoint = &mut self.checkpoint;
-        let is_cover_stored = !has_backlog || !checkpoint.extension.tried_batches.is_empty();
-        checkpoint.extension.last_cover = self.last_cover.clone().filter(|_| is_cover_stored);
-        if let Some(shortfalls) = verified.shortfalls {
-            (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
-        }
+        extension.cover = verified.cover.map(Arc::new);
         checkpoint.signers.advance(&certified.certificate);
+        self.invalidate_shortfalls();
+        if !self.checkpoint.extension.settings.is_readmission_enabled {
+            self.update_exclusion_reason();
+        }
+        let (batch_id, date, movements) = (batch.call.batch_id, verified.date, verified.movements);
+        let detail = if let Some(net) = batch.carried {
+            StatementDetail::Carried(self.carried_recorder.create_record(
+                date,
+                batch_id,
+                net.positions,
+            ))
+        } else if RollExplanation::is_needed(&verified.statement, Rules::new(result.rules_version))
+        {
+            let explanation = Arc::new(self.explain_statement(&verified.statement));
+            self.last_explanation = Some((batch_id, explanation.clone()));
+            StatementDetail::Explained(explanation)
+        } else {
+            StatementDetail::None
+        };
         update.days.extend(verified.opening);
-        let (date, movements) = (verified.date, verified.movements);
-        let carried = batch.carried.map(|net| {
-            self.carried_recorder.create_record(date, batch.call.batch_id, net.positions)
-        });
-        update.statements.push(StatementRecord { date, certified, movements, trades, carried });
+        update.statements.push(StatementRecord { date, certified, movements, trades, detail });
         self.expire_id_records()
     }
 

@@ -29,12 +29,30 @@ impl BookedTrade {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingTrade {
     pub trade: BookedTrade,
-    /// The reason in the last statement that rolled the trade, or `None` before its first one.
+    /// Why the trade did not settle in the last batch that tried or listed it, or `None` before its first one.
     pub roll_reason: Option<RollReason>,
     /// Whether the member submitted the trade too, before or after its counterparty.
     pub has_own_record: bool,
     /// Whether the trade cannot settle until the party that did not submit it first does so.
     pub is_unmatched: bool,
+}
+
+/// A [`PendingTrade`] without its id, which a scan of a large backlog need not read.
+#[derive(Clone, Copy)]
+pub(crate) struct TradeState {
+    pub number: TradeNumber,
+    pub terms: TradeTerms,
+    pub roll_reason: Option<RollReason>,
+    pub is_own_submission: bool,
+    pub is_unmatched: bool,
+}
+
+impl From<&PendingTrade> for TradeState {
+    fn from(&PendingTrade { trade, roll_reason, is_unmatched, .. }: &PendingTrade) -> Self {
+        let (number, terms, is_own_submission) =
+            (trade.number, trade.terms, trade.is_own_submission);
+        Self { number, terms, roll_reason, is_own_submission, is_unmatched }
+    }
 }
 
 /// Format 1 stored a boolean, which has the encoding of the first two variants.
@@ -292,6 +310,18 @@ impl TradeTable {
             roll_reason,
             has_own_record,
             is_unmatched,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_state(&self, index: usize) -> TradeState {
+        let (Row { number, terms, .. }, state) = (self.rows.rows[index], self.states[index]);
+        TradeState {
+            number,
+            terms,
+            roll_reason: state.roll_reason,
+            is_own_submission: self.is_own_submission(index),
+            is_unmatched: state.match_state.is_unmatched(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     AssetId, BatchId, Capability, CertifiedStatement, Digest, Position, RollReason, Rules,
-    Statement, TradeDate, TradeNumber,
+    Statement, TradeDate, TradeNumber, TradeNumberSet,
 };
 
 use super::{
@@ -13,9 +13,9 @@ use super::{
     account::BatchEffects,
     add_positions, advance_to,
     backlog::{BacklogNets, get_waiting_payment, is_shortage},
+    explanation::{Cover, get_batch_cap},
     legacy::carried::get_carried,
     outcomes::{Outcomes, TradeOutcome},
-    shortfalls::{BatchCover, CarryChanges, Shortfalls, get_batch_cap},
 };
 
 /// A smaller backlog is stored with every date, so that the date's files depend on no others.
@@ -31,10 +31,11 @@ pub fn sum_transfers(statement: &Statement) -> Vec<Position> {
     positions.filter(|position| position.net != 0).collect()
 }
 
-/// Returns the rolled trades of `statement` in ascending order, without a copy of a million rows.
-fn merge_rolled(statement: &Statement) -> impl Iterator<Item = (TradeNumber, RollReason)> {
-    let sets =
-        statement.rolled.iter().map(|(reason, numbers)| (numbers.iter().peekable(), *reason));
+/// Returns the trades of `rolled` in ascending order, without a copy of a million rows.
+pub(crate) fn merge_rolled(
+    rolled: &[(RollReason, TradeNumberSet)],
+) -> impl Iterator<Item = (TradeNumber, RollReason)> {
+    let sets = rolled.iter().map(|(reason, numbers)| (numbers.iter().peekable(), *reason));
     let mut sets: Vec<_> = sets.collect();
     std::iter::from_fn(move || {
         let heads = sets.iter_mut().enumerate();
@@ -53,9 +54,8 @@ pub(crate) struct VerifiedBatch {
     pub outcomes: Arc<Outcomes>,
     pub cash_paid: u64,
     pub backlog_nets: BacklogNets,
-    /// `None` if those of the previous batch still apply.
-    pub shortfalls: Option<Shortfalls>,
-    pub cover: BatchCover,
+    /// Present if a trade is unsettled after the batch.
+    pub cover: Option<Cover>,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -94,8 +94,7 @@ impl Books {
         }
         let outcomes = self.resolve_outcomes(batch, &statement, is_current)?;
         let nets = sum_transfers(&statement);
-        let changes = CarryChanges::new(&batch.call);
-        let (settled_nets, backlog_nets) = self.net_outcomes(batch, &changes, &outcomes);
+        let (settled_nets, backlog_nets) = self.net_outcomes(batch, &outcomes);
         if nets != settled_nets {
             return Err(BooksError::TransfersMismatch(batch_id));
         }
@@ -126,20 +125,7 @@ impl Books {
         if is_backlog_carried && statement.extension.backlog != backlog_nets.summary {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
-        // A batch that froze before the previous one settled says nothing about its rolled trades.
-        let has_earlier_trades = !outcomes.earlier.is_empty() || batch.carried.is_some();
-        let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
         let date = TradeDate::from_time_ms(result.close_time_ms);
-        let cover = BatchCover::new(&account, (batch_id, date), Some(batch), nets.clone());
-        let shortfalls = if is_backlog_carried {
-            let uncarried = self.net_uncarried_uncovered(batch, &changes, &outcomes, &account);
-            let uncovered = backlog_nets.uncovered.add_totals(1, &uncarried).positions;
-            (is_informative || uncovered.is_empty())
-                .then(|| cover.compute_shortfalls(cover.get_batch_cap(AssetId::CASH), &uncovered))
-        } else {
-            is_informative.then(|| (statement.shortfalls.clone(), None))
-        };
-
         let is_new_day =
             date != self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
         let opening = is_new_day.then(|| self.open_day(date, batch_id, &account)).transpose()?;
@@ -150,6 +136,11 @@ impl Books {
         });
         frozen_account.deferred_effects.insert(batch_id, effects.clone());
         account.deferred_effects.insert(batch_id, effects);
+        let authorisation = account.authorisations.get(&batch_id).cloned();
+        account.apply_change(later_changes.next().expect("the funding has closed"))?;
+        let is_readmission_enabled = self.checkpoint.extension.settings.is_readmission_enabled;
+        let cover = (backlog_nets.summary.trade_count > 0)
+            .then(|| Cover::new(&account, authorisation, &nets, is_readmission_enabled));
         later_changes.try_for_each(|change| account.apply_change(change))?;
         let cash_net = nets.first().filter(|position| position.asset == AssetId::CASH);
         let cash_paid = cash_net.map_or(0, |position| u64::try_from(-position.net).unwrap_or(0));
@@ -160,7 +151,6 @@ impl Books {
             outcomes: Arc::new(outcomes),
             cash_paid,
             backlog_nets,
-            shortfalls,
             cover,
             frozen_account,
             account,
@@ -176,7 +166,7 @@ impl Books {
         statement: &Statement,
         is_current: bool,
     ) -> Result<Outcomes, BooksError> {
-        let mut rolled = merge_rolled(statement).peekable();
+        let mut rolled = merge_rolled(&statement.rolled).peekable();
         let (call, retried_count) = (&batch.call, statement.retried.len());
         let withdrawn = get_carried(call).into_iter().flat_map(|carried| carried.withdrawn.iter());
         // A statement that arrived after the call may have ended a trade that the call lists.
@@ -236,7 +226,6 @@ impl Books {
     fn net_outcomes(
         &self,
         batch: &FrozenBatch,
-        changes: &CarryChanges,
         outcomes: &Outcomes,
     ) -> (Vec<Position>, BacklogNets) {
         let BacklogNets { mut summary, mut waiting_payments, .. } = self.backlog_nets;
@@ -263,8 +252,7 @@ impl Books {
             waiting_payments += get_waiting_payment(terms, Some(*reason));
         }
         let settled_nets = add_positions(&batch.accepted_positions, 1, &net.compute_positions());
-        let uncovered = self.net_carried_uncovered(changes, outcomes);
-        let backlog_nets = BacklogNets { summary, carried, uncovered, waiting_payments };
+        let backlog_nets = BacklogNets { summary, carried, waiting_payments };
         (settled_nets, backlog_nets)
     }
 

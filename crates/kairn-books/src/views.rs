@@ -1,20 +1,13 @@
 //! Read access to the books.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use kairn_protocol::{
-    Agreement, AgreementLimit, AssetId, BatchId, CommandStream, FundingCall, HistoryEpochId,
-    Holding, LogIndex, MemberId, OptionalTerms, RequestKey, RequestVersion, RollReason, Side,
-    TradeDate, TradeKey, TradeNumber,
+    Agreement, AgreementLimit, BatchId, CommandStream, HistoryEpochId, Holding, LogIndex, MemberId,
+    OptionalTerms, RequestKey, RequestVersion, RollReason, TradeDate, TradeKey, TradeNumber,
 };
 
-use super::{
-    Books, CallState, FinishedRequest, PendingTrade, TradeInstructions, TradeTable,
-    shortfalls::CarryChanges, trade_table::MatchState,
-};
+use crate::{Books, FinishedRequest, PendingTrade, RollExplanation, TradeInstructions, TradeTable};
 
 impl Books {
     /// Returns the log index up to which the books have read the stream.
@@ -82,10 +75,9 @@ impl Books {
         self.account.missed_batch
     }
 
-    /// Returns the further cover per asset that the last batch with rolled or retried trades
-    /// needed. [`Self::share_rolled_trades`] also follows later holds, and counterparties' suspensions.
-    pub fn shortfalls(&self) -> &[(AssetId, u128)] {
-        &self.checkpoint.shortfalls
+    /// Returns the explanation of `batch_id` if that is the newest one. The archive has the others.
+    pub fn get_explanation(&self, batch_id: BatchId) -> Option<Arc<RollExplanation>> {
+        self.last_explanation.clone().filter(|(id, _)| *id == batch_id).map(|(_, it)| it)
     }
 
     /// Returns the sum of the net cash debits of the settled batches of `date`.
@@ -96,15 +88,7 @@ impl Books {
     /// Returns the non-zero holdings in ascending order of asset. `reserved` is always 0: the books
     /// learn of a debit only from its certified statement.
     pub fn compute_holdings(&self) -> Vec<Holding> {
-        let (balances, caps) = (&self.account.balances, &self.account.standing_caps);
-        let assets: BTreeSet<_> = balances.iter_assets().chain(caps.iter_assets()).collect();
-        let to_holding = |asset| Holding {
-            asset,
-            balance: balances.get(asset),
-            reserved: 0,
-            standing_cap: caps.get(asset),
-        };
-        assets.into_iter().map(to_holding).collect()
+        self.account.compute_holdings()
     }
 
     /// Returns the agreements that the member has set and not revoked.
@@ -146,36 +130,6 @@ impl Books {
         self.account.find_parking_reason(self.checkpoint.member, &pending.into())
     }
 
-    /// Returns the `worst_case_cash` of `state`'s call without the receipts of unmatched sales, which
-    /// the ledger counts although they can roll. With trades of earlier batches, it is an upper bound.
-    pub fn compute_worst_case_cash(&self, state: &CallState) -> u128 {
-        let FundingCall { batch_id, worst_case_cash, .. } = *state.call;
-        let Some(table) = self.get_table(batch_id) else { return worst_case_cash };
-        // By counterparty: the unmatched receipts, and the least credit of the call that includes them.
-        let mut edges = BTreeMap::<_, (u128, i128)>::new();
-        for terms in table.iter_indexes(MatchState::is_unmatched).map(|it| table.get_terms(it)) {
-            if terms.side == Side::Sell {
-                edges.entry(terms.counterparty).or_default().0 += u128::from(terms.amount);
-            }
-        }
-        if edges.is_empty() {
-            return worst_case_cash;
-        }
-        let trades = self.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
-        for trade in trades.take_while(|trade| trade.number.batch_id() <= batch_id) {
-            let Some((_, credit)) = edges.get_mut(&trade.terms.counterparty) else { continue };
-            if trade.terms.side == Side::Buy {
-                *credit -= i128::from(trade.terms.amount);
-            } else if trade.number.batch_id() == batch_id {
-                *credit += i128::from(trade.terms.amount);
-            }
-        }
-        let increases = edges
-            .values()
-            .map(|(receipts, credit)| receipts.saturating_sub((*credit).max(0).unsigned_abs()));
-        (worst_case_cash + increases.sum::<u128>()).min(state.gross_cash)
-    }
-
     pub(crate) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
         self.checkpoint.backlog.iter_tables().chain(frozen).chain([&self.collecting.trades])
@@ -190,25 +144,6 @@ impl Books {
         self.iter_tables()
             .flat_map(move |table| table.iter_pending(after))
             .map(|it| self.update_reason(it))
-    }
-
-    /// Returns each pending trade, and the index in [`Self::list_calls`] of the call that includes it.
-    pub fn iter_pending_with_call(&self) -> impl Iterator<Item = (PendingTrade, Option<usize>)> {
-        let changes: Arc<[_]> =
-            self.frozen.iter().map(|it| CarryChanges::with_retried(&it.call)).collect();
-        let rows = self
-            .iter_tables()
-            .flat_map(|it| it.iter_indexes(|_| true).map(move |index| (it, index)));
-        rows.map(move |(table, index)| {
-            let batch_id = table.get_number(index).batch_id();
-            let call_index = self.frozen.iter().zip(&*changes).position(|(batch, changes)| {
-                let has_earlier_trades =
-                    batch.call.carried.is_some() || !batch.call.retried.is_empty();
-                batch.call.batch_id == batch_id
-                    || has_earlier_trades && changes.is_carried(table, index)
-            });
-            (table.get_pending(index), call_index)
-        })
     }
 
     pub fn find_pending(&self, number: TradeNumber) -> Option<PendingTrade> {
@@ -249,10 +184,11 @@ impl Books {
     }
 
     fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {
-        self.checkpoint
-            .extension
-            .shortage_reasons
-            .inspect(|reasons| reasons.update_reason(&mut pending));
+        if let Some((cover, reason)) =
+            self.checkpoint.extension.cover.as_ref().zip(pending.roll_reason)
+        {
+            pending.roll_reason = Some(cover.refine_reason(&pending.trade.terms, reason));
+        }
         pending
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use kairn_member::{Books, CallState, NodeRole};
+use kairn_member::{CallState, NodeRole};
 use kairn_protocol::{BatchId, Holding};
 
 use super::{
@@ -75,17 +75,13 @@ pub(super) async fn list_funding_calls(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<FundingCallView>> {
     let node = state.get_ready_node()?;
-    let list_calls = |books: &Books| {
-        let calls = books.list_calls().into_iter();
-        calls.map(|call| (books.compute_worst_case_cash(&call), call)).collect()
-    };
-    let calls: Vec<_> = node.read_books(list_calls).await;
-    let views = state.convert(&node, calls, |names, calls: &Vec<(u128, CallState)>| {
-        let views = calls.iter().map(|(worst_case_cash, state)| FundingCallView {
+    let calls = node.context().books.read().await.list_calls();
+    let views = state.convert(&node, calls, |names, calls: &Vec<CallState>| {
+        let views = calls.iter().map(|state| FundingCallView {
             batch_id: state.call.batch_id.0,
             close_time_ms: state.call.close_time_ms,
             positions: names.describe_positions(&state.call.positions),
-            worst_case_cash: U128(*worst_case_cash),
+            worst_case_cash: U128(state.call.worst_case_cash),
             cash_headroom: U64(state.call.cash_headroom),
             authorised_cash: state.authorised_cash.map(U64),
             is_open: state.is_open,

@@ -5,9 +5,10 @@ use kairn_member::{
     statement::{describe_transfers, views::describe_roll_reason},
 };
 use kairn_protocol::{
-    AssetAmount, Command, Digest, Event, Instruction, InstructionOutcome, Outcome, Receipt,
-    RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, SubmissionNotice, TradeAck,
-    TradeAcks, TradeDate, TradeGroup, TradeId, TradeInstruction, TradeNumber, TradeRejection,
+    AssetAmount, BatchResult, Command, Digest, Event, Instruction, InstructionOutcome, Outcome,
+    Receipt, RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, SubmissionNotice,
+    TradeAck, TradeAcks, TradeDate, TradeGroup, TradeId, TradeInstruction, TradeNumber,
+    TradeRejection,
 };
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
 };
 
 pub(super) enum CheckedEvent {
-    Settled(Box<Statement>, Digest),
+    Settled(Box<Statement>, Box<BatchResult>),
     Other(Event),
 }
 
@@ -46,8 +47,8 @@ pub(super) fn count_items(event: &CheckedEvent) -> usize {
 
 pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView>) {
     let event = match event {
-        CheckedEvent::Settled(statement, digest) => {
-            return views.push(describe_statement(names, statement, digest));
+        CheckedEvent::Settled(statement, result) => {
+            return views.push(describe_statement(names, statement, &result.compute_digest()));
         }
         CheckedEvent::Other(event) => event,
     };

@@ -22,6 +22,7 @@ use super::{
     error::{ApiError, Query},
     event_views::{CheckedEvent, count_items, describe_event},
     freshness::run_until_stopped,
+    shortfalls::explain_statement,
     state::{ApiState, NETWORK_TIMEOUT},
     types::{EventPage, U128},
 };
@@ -168,13 +169,16 @@ async fn read_page(
             break;
         }
         if let CheckedEvent::Other(Event::FundingCalled(call)) = &mut event
-            && call.carried.is_some()
+            && kairn_member::books::get_carried(call).is_some()
         {
             call.positions = find_full_positions(node, call).await?;
             position_count += call.positions.len();
             if position_count >= MAX_PAGE_POSITIONS {
                 next.log_index = log_index;
             }
+        }
+        if let CheckedEvent::Settled(statement, result) = &mut event {
+            explain_statement(node, result, statement).await?;
         }
         page.push(event);
     }
@@ -202,8 +206,9 @@ fn check_events(
             Event::Settled(certified) => {
                 let signers =
                     signers.truncate(&state.genesis, certified.certificate.result.batch_id);
-                let digest = signers.verify(&certified.certificate)?;
-                CheckedEvent::Settled(Box::new(certified.open_statement(member)?), digest)
+                signers.verify(&certified.certificate)?;
+                let statement = Box::new(certified.open_statement(member)?);
+                CheckedEvent::Settled(statement, Box::new(certified.certificate.result))
             }
             event => CheckedEvent::Other(event),
         };

@@ -141,31 +141,6 @@ impl NameSource for Names {
     }
 }
 
-/// Returns why a trade of `member` cannot settle now, whatever its parties' cover.
-pub(super) fn find_withholding(
-    directory: &Directory,
-    member: MemberId,
-    pending: &PendingTrade,
-    TradeInstructions { own, counterparty }: &TradeInstructions,
-) -> Option<RollReason> {
-    let conditions = [
-        (own.is_cancel_requested && counterparty.is_cancel_requested, RollReason::Cancelling),
-        (own.is_held, RollReason::OwnHold),
-        (counterparty.is_held, RollReason::CounterpartyHold),
-        (
-            pending.is_unmatched && pending.trade.is_own_submission,
-            RollReason::CounterpartyUnmatched,
-        ),
-        (pending.is_unmatched, RollReason::OwnUnmatched),
-        (
-            directory.is_suspended(member)
-                || directory.is_suspended(pending.trade.terms.counterparty),
-            RollReason::Suspended,
-        ),
-    ];
-    conditions.into_iter().find(|(is_met, _)| *is_met).map(|(_, reason)| reason)
-}
-
 pub(super) fn describe_numbers(numbers: &TradeNumberSet) -> Vec<U64> {
     numbers.iter().map(|TradeNumber(number)| U64(number)).collect()
 }

@@ -59,7 +59,7 @@ pub(super) async fn list_problems(
 }
 
 async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Problem> {
-    let is_uncovered = !read_shortfalls(state, node).await.amounts.is_empty();
+    let is_uncovered = !read_shortfalls(node).await.amounts.is_empty();
     let books = node.context().books.read().await;
     let is_suspended = books.is_suspended();
     let has_policy = state.funding.batch_cash_limit.is_some();

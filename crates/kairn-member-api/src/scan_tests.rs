@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{future::join, poll};
+use futures::poll;
 use kairn_member::{MemberNode, NewTrade};
 use kairn_protocol::Instruction;
 use tokio::{sync::mpsc, time::timeout};
@@ -73,12 +73,9 @@ async fn only_a_selection_by_counterparty_waits_for_other_scans() {
     assert_eq!(count_waits(&node, by_counterparty).await, 1, "select_counterparty_trades");
 }
 
-/// Two reads that joined the lock's queue together would both precede the next scan, and wait once.
 #[tokio::test(start_paused = true)]
-async fn concurrent_reads_join_the_queue_of_scans_one_at_a_time() {
+async fn projection_waits_for_no_other_scan() {
     let (fixture, node, state, _) = start_buyer().await;
-    let currency = &fixture.cluster.config.genesis.currency;
-    let read_projection = || find_shortfall(&state, &node, currency.to_string());
-    let reads = join(read_projection(), read_projection());
-    assert_eq!(count_waits(&node, reads).await, 2, "read_exposures");
+    let projection = find_shortfall(&state, &node, fixture.cluster.config.genesis.currency.clone());
+    assert_eq!(count_waits(&node, projection).await, 0);
 }

@@ -1,42 +1,51 @@
-//! The member's shortfalls, with what only the directory says: suspensions, and readmission.
+//! The member's shortfalls, and the exact reasons of a statement.
 
 use std::sync::Arc;
 
 use kairn_member::{
-    CurrentShortfalls, MemberNode, NetworkConditions, RolledTrades, RolledTradesVersion,
+    MemberNode,
+    books::{RollExplanation, Shortfalls, StatementDetail},
 };
-use kairn_protocol::MemberId;
+use kairn_protocol::{BatchResult, Statement, TradeDate};
 
-use super::state::ApiState;
+use super::error::ApiError;
 
-/// The last result, with its inputs. The status and the metrics must not scan the backlog on each read.
-pub(super) type ShortfallCache =
-    tokio::sync::Mutex<Option<((RolledTradesVersion, NetworkConditions), Arc<CurrentShortfalls>)>>;
-
-pub(super) async fn read_shortfalls(state: &ApiState, node: &MemberNode) -> Arc<CurrentShortfalls> {
-    let rolled = node.context().books.read().await.share_rolled_trades();
-    compute_shortfalls(state, node, rolled).await
+/// It scans the backlog only if that has changed, and without the books' lock.
+pub(super) async fn read_shortfalls(node: &MemberNode) -> Arc<Shortfalls> {
+    let books = node.context().books.read().await;
+    if let Some(shortfalls) = books.get_cached_shortfalls() {
+        return shortfalls;
+    }
+    let scan = books.prepare_shortfalls();
+    drop(books);
+    node.context().disk.environment.run_blocking(scan).await
 }
 
-pub(super) async fn compute_shortfalls(
-    state: &ApiState,
+/// Gives a statement that the books have passed the reasons and the shortfalls that they computed for it. This may
+/// wait until the statement is on disk. If its files were removed, the certified reasons stay.
+pub(super) async fn explain_statement(
     node: &MemberNode,
-    rolled: RolledTrades,
-) -> Arc<CurrentShortfalls> {
-    let directory = node.context().directory.get();
-    let members = (0..directory.member_count() as u16).map(MemberId);
-    let conditions = NetworkConditions {
-        suspended_members: members.filter(|member| directory.is_suspended(*member)).collect(),
-        is_readmission_enabled: directory.parameters().is_readmission_enabled,
-    };
-    let inputs = (rolled.get_version(), conditions.clone());
-    let mut cache = state.shortfalls.lock().await;
-    if let Some((_, shortfalls)) = cache.as_ref().filter(|(cached, _)| *cached == inputs) {
-        return shortfalls.clone();
+    result: &BatchResult,
+    statement: &mut Statement,
+) -> Result<(), ApiError> {
+    if !RollExplanation::is_needed(statement, result.rules()) {
+        return Ok(());
     }
-    let policy = state.funding.clone();
-    let decide_cash_cap = move |paid| Some(policy.decide_funding(u128::MAX, paid)?.cash_cap);
-    let job = move || Arc::new(rolled.compute_shortfalls(&conditions, decide_cash_cap));
-    let shortfalls = node.context().disk.environment.run_blocking(job).await;
-    cache.insert((inputs, shortfalls)).1.clone()
+    let (context, batch_id) = (node.context(), result.batch_id);
+    let mut explanation = context.books.read().await.get_explanation(batch_id);
+    if explanation.is_none() {
+        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let mut archived_batch = context.archived_batch.subscribe();
+        let read = || context.disk.run(move |disk| disk.read_statement(date, batch_id));
+        let is_archived = *archived_batch.borrow() >= batch_id;
+        let mut record = read().await.ok().flatten();
+        if record.is_none() && !is_archived {
+            drop(archived_batch.wait_for(|archived| *archived >= batch_id).await);
+            record = read().await?;
+        }
+        if let Some(StatementDetail::Explained(stored)) = record.map(|record| record.detail) {
+            explanation = Some(stored);
+        }
+    }
+    explanation.map_or(Ok(()), |it| it.apply_to(statement).map_err(ApiError::internal))
 }

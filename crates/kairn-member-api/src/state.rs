@@ -10,7 +10,9 @@ use std::{
 };
 
 use kairn_client::Directory;
-use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeHost, RequestStart, TradeIntake};
+use kairn_member::{
+    FundingPolicy, MemberError, MemberNode, NodeHost, RequestStart, TradeIntake, books::Exposures,
+};
 use kairn_platform::Environment;
 use kairn_protocol::{Answer, Genesis, Identity, Problem, PublicKey, Query, TradeDate};
 use parking_lot::Mutex;
@@ -20,10 +22,8 @@ use super::{
     error::ApiError,
     freshness::{PROBE_TIMEOUT, are_books_readable, fetch_log_end, wait_while_running},
     names::Names,
-    projection::Exposures,
     responses::ResponseLimit,
     shared_scan::SharedScan,
-    shortfalls::ShortfallCache,
     types::NetworkState,
 };
 
@@ -80,10 +80,9 @@ pub(crate) struct ApiState {
     pub(super) queued_responses: ResponseLimit,
     /// For projections, which keep their permits while they wait for a scan.
     pub(super) projection_responses: ResponseLimit,
-    pub(super) exposure_scans: SharedScan<(Arc<Exposures>, Option<u64>)>,
+    pub(super) exposure_scans: SharedScan<Arc<Exposures>>,
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
-    pub(super) shortfalls: ShortfallCache,
     /// When the last probe ended, and its result. It is held during a probe.
     last_probe: tokio::sync::Mutex<Option<(Instant, NetworkProbe)>>,
 }
@@ -117,7 +116,6 @@ impl ApiState {
             projection_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             exposure_scans: SharedScan::default(),
             agreement_lock: Default::default(),
-            shortfalls: Default::default(),
             last_probe: Default::default(),
         })
     }

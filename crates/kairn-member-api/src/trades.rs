@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
-use kairn_member::{BookedTrade, CurrentShortfalls, MemberNode};
+use kairn_member::{BookedTrade, MemberNode, books::Shortfalls};
 use kairn_protocol::{MemberId, TradeDate, TradeId, TradeNumber, TradeStatus};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -14,7 +14,7 @@ use super::{
     error::{ApiError, ApiResult, Query},
     names::{Names, PendingState, resolve_names},
     responses::stream_named_items,
-    shortfalls::compute_shortfalls,
+    shortfalls::read_shortfalls,
     state::ApiState,
     statements::{read_archive, wait_for_archive},
     trade_references::{Unresolved, find_trade_date, parse_reference},
@@ -103,13 +103,8 @@ pub(super) async fn get_trade(
         })??;
     }
     let books = node.context().books.read().await;
-    let mut pending = books.find_pending(number).map(|pending| PendingState::new(&books, pending));
-    let has_rolled = pending.as_ref().is_some_and(|it| it.pending.roll_reason.is_some());
-    let rolled = has_rolled.then(|| books.share_rolled_trades());
+    let pending = books.find_pending(number).map(|pending| PendingState::new(&books, pending));
     drop(books);
-    if let Some((pending, rolled)) = pending.as_mut().zip(rolled) {
-        compute_shortfalls(&state, &node, rolled).await.update_reason(&mut pending.pending);
-    }
     // One replica gave `status`. The books are certified, so they overrule it.
     let (status, final_batch) = match (status, &pending) {
         (TradeStatus::Pending, _) | (_, Some(_)) => (TradeState::Pending, None),
@@ -169,19 +164,16 @@ async fn stream_pending(
     limit: usize,
 ) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
-    // It refreshes the pause, on which the shortfalls depend.
-    state.probe_network(&node).await;
     let page = node.read_books(move |books| {
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| PendingState::new(books, pending)).collect();
         let next = pending.next().and(trades.last()).map(|last| U64(last.pending.trade.number.0));
-        (trades, next, books.count_pending(), books.share_rolled_trades())
+        (trades, next, books.count_pending())
     });
-    let (mut trades, next, total_count, rolled) = page.await;
-    let shortfalls = compute_shortfalls(&state, &node, rolled).await;
-    trades.iter_mut().for_each(|it| shortfalls.update_reason(&mut it.pending));
-    let describe = |names: &Names, it: &CurrentShortfalls| names.describe_shortfalls(&it.amounts);
+    let (trades, next, total_count) = page.await;
+    let shortfalls = read_shortfalls(&node).await;
+    let describe = |names: &Names, it: &Shortfalls| names.describe_shortfalls(&it.amounts);
     let shortfalls = state.convert(&node, shortfalls, describe).await?;
     let page = PendingPage { trades: Vec::new(), next, total_count, shortfalls };
     stream_named_items(state, node, page, trades, Names::describe_pending).await

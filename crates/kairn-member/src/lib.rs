@@ -45,9 +45,8 @@ pub use host::{NodeHost, TradeIntake};
 pub use instructions::{InstructedTrade, MAX_KEYED_INSTRUCTIONS};
 pub use kairn_books as books;
 pub use kairn_books::{
-    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
-    CurrentShortfalls, Movement, NetworkConditions, Observer, PartyInstructions, PendingTrade,
-    RolledTrades, RolledTradesVersion, SettledBatch, TradeInstructions, TradeOutcome,
+    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
+    Observer, PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
 };
 pub use kairn_http::TlsConfig;
 pub use kairn_outbox::{

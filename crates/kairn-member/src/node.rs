@@ -74,7 +74,6 @@ struct Node {
     holds_conflicts: bool,
     /// See [`MemberNode::scan_books`].
     scan_lock: Arc<tokio::sync::Mutex<()>>,
-    read_scan_lock: tokio::sync::Mutex<()>,
     /// Present until the node has shut down, if it has a [`NodeHost`].
     intake: Mutex<Option<OpenIntake>>,
     stop_request: CancellationToken,
@@ -242,7 +241,6 @@ impl MemberNode {
             context,
             promotions,
             scan_lock: Arc::default(),
-            read_scan_lock: Default::default(),
             requires_own_record,
             holds_conflicts: options.holds_conflicts,
             intake,
@@ -411,15 +409,6 @@ impl MemberNode {
             scan(books)
         })
         .await
-    }
-
-    /// Like [`Self::scan_books`], for a read. At most one of these is ahead of an instruction's scan.
-    pub async fn scan_books_for_read<T: Send + 'static>(
-        &self,
-        scan: impl FnOnce(&Books) -> T + Send + 'static,
-    ) -> T {
-        let _guard = self.0.read_scan_lock.lock().await;
-        self.scan_books(scan).await
     }
 
     /// Returns whether the node runs, and its books have caught up.

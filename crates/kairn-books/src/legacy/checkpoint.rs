@@ -51,7 +51,6 @@ impl From<CheckpointFormat2> for Checkpoint {
             signers: old.signers,
             date: old.date,
             backlog: old.backlog,
-            shortfalls: old._shortfalls,
             account: old.account,
             extension: CheckpointExtension {
                 outbox_end_index: old.outbox_end_index,

@@ -103,12 +103,9 @@ pub fn assert_books_match_ledger(
     }
 }
 
-/// From rules 4 the books give the current cause of a shortage, but never another kind of asset.
+/// The books give the present cause of the member's own shortage.
 fn is_refinement(listed: RollReason, current: RollReason) -> bool {
-    let reasons = [listed, current];
-    reasons.iter().all(|reason| reason.is_own_shortage())
-        && (reasons.contains(&RollReason::OwnNotAuthorised)
-            || reasons.contains(&RollReason::OwnNoAnswer))
+    listed.is_own_shortage() && current.is_own_shortage()
 }
 
 #[test]
@@ -151,9 +148,7 @@ fn books_match_the_ledger_through_rewinds_and_restarts() {
                     rebuilt.find_pending(number).and_then(|pending| pending.roll_reason);
                 match (outcome, roll_reason) {
                     (TradeOutcome::Rolled(listed), Some(current)) => assert!(
-                        listed == current
-                            || (Rules::new(rules_version).has(Capability::CarriedBacklog)
-                                && is_refinement(listed, current)),
+                        listed == current || is_refinement(listed, current),
                         "seed {seed}: trade {number} rolled for {listed:?}, and shows {current:?}"
                     ),
                     (TradeOutcome::Settled | TradeOutcome::Cancelled, None) => {}
@@ -214,7 +209,7 @@ fn checkpoint_does_not_grow_with_history() {
 }
 
 #[test]
-fn shortfall_stays_until_a_batch_retries_the_trade() {
+fn shortfall_stays_until_the_trade_settles() {
     let mut network = Network::new(Parameters::default());
     let (buyer, seller, instrument) = (MemberId(0), MemberId(1), AssetId(1));
     let mut books = Books::new(&network.genesis, buyer);
@@ -222,7 +217,7 @@ fn shortfall_stays_until_a_batch_retries_the_trade() {
         network.close_funding();
         network.settle();
         read_stream(&mut books, &network.streams[0], None).unwrap();
-        books.shortfalls().to_vec()
+        books.prepare_shortfalls()().amounts.clone()
     };
     network.deposit(seller, instrument, 1);
     network

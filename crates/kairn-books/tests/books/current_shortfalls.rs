@@ -1,8 +1,11 @@
 //! The shortfalls that the API gives agree with a model, and with what the next batches then do.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use kairn_books::{Books, CurrentShortfalls, NetworkConditions};
+use kairn_books::{Books, Shortfalls};
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -18,16 +21,8 @@ use crate::{
 const DEALER: MemberId = MemberId(0);
 const CUSTOMER: MemberId = MemberId(2);
 
-fn read_conditions(network: &Network) -> NetworkConditions {
-    let suspended = iter_members().filter(|member| read_books(network, *member).is_suspended());
-    NetworkConditions {
-        suspended_members: suspended.collect(),
-        is_readmission_enabled: network.genesis.parameters.is_readmission_enabled,
-    }
-}
-
-fn compute_current(network: &Network, books: &Books, cash_limit: Option<u64>) -> CurrentShortfalls {
-    books.share_rolled_trades().compute_shortfalls(&read_conditions(network), |_| cash_limit)
+fn compute_current(books: &Books) -> Arc<Shortfalls> {
+    books.prepare_shortfalls()()
 }
 
 fn restart_books(network: &Network, member: MemberId) -> Books {
@@ -73,12 +68,8 @@ fn change_withholding(
 }
 
 /// Only `funded_members` have ample cover.
-fn create_dealer_network(
-    rules_version: u32,
-    funded_members: &[MemberId],
-    rng: &mut ChaCha8Rng,
-) -> Network {
-    let mut network = Network::with_rules(rules_version, Parameters::default());
+fn create_dealer_network(funded_members: &[MemberId], rng: &mut ChaCha8Rng) -> Network {
+    let mut network = Network::new(Parameters::default());
     for (member, asset) in
         iter_members().flat_map(|it| (0..=INSTRUMENT_COUNT).map(move |id| (it, id)))
     {
@@ -122,12 +113,10 @@ fn submit_random_chain(
 
 /// Runs batches of the dealer's trades, some of which overlap. Only `funded_members` have ample cover.
 fn generate_dealer_history(
-    rules_version: u32,
     funded_members: &[MemberId],
     rng: &mut ChaCha8Rng,
 ) -> (Network, Vec<(TradeNumber, MemberId)>) {
-    let (mut network, mut trades) =
-        (create_dealer_network(rules_version, funded_members, rng), Vec::new());
+    let (mut network, mut trades) = (create_dealer_network(funded_members, rng), Vec::new());
     for _ in 0..rng.random_range(1..=3) {
         let batch_count = rng.random_range(1..=limits::MAX_BATCHES_IN_FLIGHT);
         for _ in 0..batch_count {
@@ -155,10 +144,8 @@ fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() 
     let (mut change_count, mut deposit_count) = (0, 0);
     for seed in 0..150 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let rules_version = [3, 4, RULES_VERSION][seed as usize % 3];
         let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
-        let (mut network, trades) =
-            generate_dealer_history(rules_version, &counterparties, &mut rng);
+        let (mut network, trades) = generate_dealer_history(&counterparties, &mut rng);
         run_batch(&mut network);
         let mut amounts = Vec::new();
         // The steps without a batch are those of a pause.
@@ -168,10 +155,11 @@ fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() 
                 false => change_withholding(&mut network, &trades, &mut rng),
             }
             let books = read_books(&network, DEALER);
-            amounts = compute_expected(&network, DEALER, &books);
-            change_count += usize::from(amounts != books.shortfalls());
+            let previous =
+                std::mem::replace(&mut amounts, compute_expected(&network, DEALER, &books));
+            change_count += usize::from(step > 0 && amounts != previous);
             for books in [books, restart_books(&network, DEALER)] {
-                let current = compute_current(&network, &books, None);
+                let current = compute_current(&books);
                 assert_eq!(current.amounts, amounts, "seed {seed}, step {step}");
             }
         }
@@ -197,27 +185,24 @@ fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
     let (mut model_count, mut chain_count) = (0, 0);
     for seed in 0..80 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let rules_version = [3, 4, RULES_VERSION, RULES_VERSION][seed as usize % 4];
         // The model needs funded counterparties, and an authorisation of every batch.
         let has_model = seed % 8 < 4;
         let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
         let funded_members = if has_model { &counterparties[..] } else { &[CUSTOMER] };
-        let mut network = create_dealer_network(rules_version, funded_members, &mut rng);
+        let mut network = create_dealer_network(funded_members, &mut rng);
         let (mut trades, mut checkpoints) = (Vec::new(), BTreeSet::new());
-        // For each unsettled batch: whether it overlaps the previous one.
-        let mut overlap_flags = VecDeque::new();
-        // The shortfalls may lack a deposit until a batch that overlaps none has settled.
+        // The shortfalls lack a deposit until the next batch has settled.
         let mut has_recent_deposit = false;
         let mut restarted = Books::new(&network.genesis, DEALER);
         for step in 0..30 {
+            let frozen_count = read_books(&network, DEALER).list_calls().len() as u64;
             match rng.random_range(0..8) {
-                0..3 if overlap_flags.len() < limits::MAX_BATCHES_IN_FLIGHT as usize => {
+                0..3 if frozen_count < limits::MAX_BATCHES_IN_FLIGHT => {
                     match rng.random_range(0..4) {
                         0 => trades.extend(submit_random_trade(&mut network, &mut rng)),
                         1 => trades.extend(submit_random_chain(&mut network, &mut rng)),
                         _ => {}
                     }
-                    overlap_flags.push_back(!overlap_flags.is_empty());
                     network.freeze();
                     for member in iter_members() {
                         if has_model || rng.random_ratio(7, 8) {
@@ -227,7 +212,7 @@ fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
                 }
                 0..6 => {
                     settle_batch(&mut network);
-                    has_recent_deposit &= overlap_flags.pop_front() != Some(false);
+                    has_recent_deposit &= frozen_count == 0;
                 }
                 6 => change_withholding(&mut network, &trades, &mut rng),
                 _ => {
@@ -240,11 +225,7 @@ fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
                 }
             }
             let books = read_books(&network, DEALER);
-            let conditions = read_conditions(&network);
-            let compute_shortfalls = |books: &Books| {
-                books.share_rolled_trades().compute_shortfalls(&conditions, |_| None)
-            };
-            let expected = compute_shortfalls(&books);
+            let expected = compute_current(&books);
             chain_count += usize::from(!expected.blocked_instruments.is_empty());
             let model_amounts = (has_model && !has_recent_deposit)
                 .then(|| compute_expected(&network, DEALER, &books));
@@ -255,7 +236,7 @@ fn restart_at_any_step_of_overlapping_batches_keeps_the_shortfalls() {
             let others =
                 Vec::from_iter(checkpoints.iter().map(|it| load_books(&network, DEALER, it)));
             for books in others.iter().chain([&restarted]) {
-                let current = compute_shortfalls(books);
+                let current = compute_current(books);
                 assert_eq!(current, expected, "seed {seed}, step {step}");
                 if let Some(amounts) = &model_amounts {
                     assert_eq!(current.amounts, *amounts, "seed {seed}, step {step}");
@@ -292,11 +273,10 @@ fn shortfalls_count_no_receipt_of_a_chain_that_waits_for_a_counterparty_too() {
     let mut hidden_count = 0;
     for seed in 0..600 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (mut network, _) = generate_dealer_history(RULES_VERSION, &[SELLER], &mut rng);
+        let (mut network, _) = generate_dealer_history(&[SELLER], &mut rng);
         (0..3).for_each(|_| run_batch(&mut network));
         let (books, uncovered) = (read_books(&network, DEALER), list_uncovered(&network));
-        let (current, chains) =
-            (compute_current(&network, &books, None), find_covered_chains(&books, &uncovered));
+        let (current, chains) = (compute_current(&books), find_covered_chains(&books, &uncovered));
         assert_eq!(current.blocked_instruments, chains, "seed {seed}: {uncovered:?}");
         assert_eq!(current.amounts.is_empty(), uncovered.is_empty(), "seed {seed}");
         let net_amounts = compute_expected(&network, DEALER, &books);
@@ -325,9 +305,9 @@ fn new_trade_leaves_the_shortfall_with_the_suspension_of_its_counterparty() {
         let command = Command::SetSuspended { member: SELLER, is_suspended };
         network.execute_unsigned(Principal::Operator, &command);
         for batch_count in 0..6 {
-            let current = compute_current(&network, &read_books(&network, BUYER), None);
+            let current = compute_current(&read_books(&network, BUYER));
             assert_eq!(current.amounts, expected, "after {batch_count} batches");
-            assert_eq!(compute_current(&network, &read_books(&network, SELLER), None).amounts, []);
+            assert_eq!(compute_current(&read_books(&network, SELLER)).amounts, []);
             run_batch(&mut network);
         }
     }
@@ -355,8 +335,8 @@ fn member_that_is_short_only_between_two_exclusions_has_a_shortfall() {
     }
     (0..3).for_each(|_| run_batch(&mut network));
     // The dealer's security covers its first sale alone, and also the net of its three trades.
-    assert_eq!(list_uncovered(&network).len(), 1);
-    let current = compute_current(&network, &read_books(&network, DEALER), None);
+    assert_eq!(list_uncovered(&network).len(), 2);
+    let current = compute_current(&read_books(&network, DEALER));
     assert_eq!(current.amounts, [(instrument, 1)]);
     assert_eq!(settle_with_deposits(&network, &current.amounts), []);
 }
@@ -403,21 +383,19 @@ fn check_shortfall_between_exclusions(mut network: Network, depth: usize, first_
         checkpoints.insert(encode(books.checkpoint()));
         let expected = Vec::from_iter((settled_index >= first_index).then_some((AssetId(1), 1)));
         for books in checkpoints.iter().map(|it| load_books(&network, DEALER, it)).chain([books]) {
-            let amounts = compute_current(&network, &books, None).amounts;
-            assert_eq!(amounts, expected, "depth {depth}, batches {first_index}, {settled_index}");
+            let amounts = &compute_current(&books).amounts;
+            assert_eq!(*amounts, expected, "depth {depth}, batches {first_index}, {settled_index}");
         }
     }
 }
 
 #[test]
 fn overlapping_batches_keep_the_shortfall_between_two_exclusions() {
-    for (rules_version, has_earlier_trade) in
-        [(4, false), (RULES_VERSION, false), (RULES_VERSION, true)]
-    {
+    for has_earlier_trade in [false, true] {
         let parameters = Parameters { is_readmission_enabled: false, ..Parameters::default() };
-        let mut network = Network::with_rules(rules_version, parameters);
+        let mut network = Network::new(parameters);
         if has_earlier_trade {
-            // It rolls for the buyer's cash, so the dealer's funding calls carry the backlog.
+            // It rolls for the buyer's cash, so the dealer has a backlog.
             submit_trade(&mut network, [SELLER, DEALER], 3, 5000);
         }
         // The limit includes the collecting batch.
@@ -429,9 +407,9 @@ fn overlapping_batches_keep_the_shortfall_between_two_exclusions() {
     }
 }
 
-/// Settles a batch with the backlog, and then one without it that credits the dealer with 1 in cash.
+/// Settles a batch, and then one that overlaps it and credits the dealer with 1 in cash.
 /// The dealer deposits `deposit` in cash between them. Returns its shortfalls, which a restart keeps.
-fn run_overlapping_batches(mut network: Network, deposit: u64) -> CurrentShortfalls {
+fn run_overlapping_batches(mut network: Network, deposit: u64) -> Arc<Shortfalls> {
     network.deposit(DEALER, AssetId(3), 1);
     network.deposit(SELLER, AssetId::CASH, 1);
     freeze_and_authorise(&mut network);
@@ -440,78 +418,55 @@ fn run_overlapping_batches(mut network: Network, deposit: u64) -> CurrentShortfa
     settle_batch(&mut network);
     network.deposit(DEALER, AssetId::CASH, deposit);
     settle_batch(&mut network);
-    let current = compute_current(&network, &read_books(&network, DEALER), None);
-    assert_eq!(compute_current(&network, &restart_books(&network, DEALER), None), current);
+    let current = compute_current(&read_books(&network, DEALER));
+    assert_eq!(compute_current(&restart_books(&network, DEALER)), current);
     current
 }
 
 #[test]
-fn batch_without_the_backlog_keeps_a_covered_chain() {
+fn resale_to_a_short_buyer_does_not_pay_for_its_purchase() {
     let mut network = Network::new(Parameters::default());
     let run_batches = |network: &mut Network| (0..3).for_each(|_| run_batch(network));
     submit_trade(&mut network, [DEALER, SELLER], 1, 100);
     run_batches(&mut network);
     submit_trade(&mut network, [SHORT_BUYER, DEALER], 1, 110);
     run_batches(&mut network);
-    // With a second sale the dealer lacks the security, so the first one rolls for that reason.
     let trade = submit_trade(&mut network, [SHORT_BUYER, DEALER], 1, 120);
     run_batches(&mut network);
     network.deposit(SELLER, AssetId(1), 1);
     run_batches(&mut network);
     network.execute(DEALER, &Command::Hold { trade });
     run_batches(&mut network);
-    let current = compute_current(&network, &read_books(&network, DEALER), None);
-    assert_eq!(current.amounts, [(AssetId::CASH, 100), (AssetId(1), 1)]);
-    let amounts = run_overlapping_batches(network, 20).amounts;
-    assert_eq!(amounts, [(AssetId::CASH, 79), (AssetId(1), 1)]);
+    let current = compute_current(&read_books(&network, DEALER));
+    assert_eq!(current.amounts, [(AssetId::CASH, 100)]);
+    assert_eq!(run_overlapping_batches(network, 20).amounts, [(AssetId::CASH, 79)]);
 }
 
 #[test]
-fn deposit_before_a_batch_without_the_backlog_shows_no_covered_chain() {
-    for (rules_version, is_readmission_enabled) in
-        [(4, true), (RULES_VERSION, true), (RULES_VERSION, false)]
-    {
+fn deposit_before_an_overlapping_batch_shows_no_covered_chain() {
+    for is_readmission_enabled in [true, false] {
         let parameters = Parameters { is_readmission_enabled, ..Parameters::default() };
-        let mut network = Network::with_rules(rules_version, parameters);
+        let mut network = Network::new(parameters);
         network.deposit(SELLER, AssetId(1), 1);
         network.deposit(CUSTOMER, AssetId::CASH, 90);
         submit_trade(&mut network, [DEALER, SELLER], 1, 100);
         submit_trade(&mut network, [CUSTOMER, DEALER], 1, 90);
         run_batch(&mut network);
-        assert_eq!(run_overlapping_batches(network, 10), CurrentShortfalls::default());
+        assert_eq!(run_overlapping_batches(network, 10), Arc::default());
     }
 }
 
 #[test]
-fn cap_that_only_sufficed_for_its_batch_causes_no_shortfall() {
-    let mut network = create_network();
-    let trade = submit_purchase(&mut network, 150);
-    run_batch(&mut network);
-    network.execute(BUYER, &Command::Hold { trade });
-    network.freeze();
-    // With a daily limit, the policy authorises no more than the batch's purchases.
-    network.authorise_batch(BUYER, 0, Vec::new());
-    settle_batch(&mut network);
-    network.execute(BUYER, &Command::Release { trade });
-    for books in [read_books(&network, BUYER), restart_books(&network, BUYER)] {
-        for (cash_limit, expected) in [(MAX_AMOUNT, 50), (70, 80)] {
-            let current = compute_current(&network, &books, Some(cash_limit));
-            assert_eq!(current.amounts, [(AssetId::CASH, expected)]);
-        }
-    }
-}
-
-#[test]
-fn version_changes_only_with_the_inputs_of_the_shortfalls() {
+fn backlog_is_scanned_again_only_after_a_change_of_the_inputs() {
     let mut network = create_network();
     let trade = submit_purchase(&mut network, 150);
     run_batch(&mut network);
     let mut books = read_books(&network, BUYER);
     let mut has_changed = |change: &dyn Fn(&mut Network)| {
-        let version = books.share_rolled_trades().get_version();
+        compute_current(&books);
         change(&mut network);
         read_stream(&mut books, &network.streams[BUYER.to_index()], None).unwrap();
-        version != books.share_rolled_trades().get_version()
+        books.get_cached_shortfalls().is_none()
     };
     assert!(!has_changed(&|network| _ = submit_purchase(network, 1)));
     assert!(!has_changed(&|network| network.deposit(BUYER, AssetId::CASH, 1)));

@@ -254,11 +254,15 @@ pub fn read_stream(
     stream: &Stream,
     observer: Option<&dyn Observer>,
 ) -> Result<(), BooksError> {
+    let start = stream.partition_point(|(log_index, _)| *log_index <= books.cursor());
+    let (frames, update) = (encode_frames(&stream[start..]), &mut BooksUpdate::default());
+    books.apply_page(&frames, stream.last().unwrap().0, observer, update)
+}
+
+pub fn encode_frames(events: &[(LogIndex, Event)]) -> Vec<u8> {
     let mut frames = Vec::new();
-    for (log_index, event) in
-        &stream[stream.partition_point(|(log_index, _)| *log_index <= books.cursor())..]
-    {
+    for (log_index, event) in events {
         encode_into(&EventFrame { log_index: *log_index, event: &encode(event) }, &mut frames);
     }
-    books.apply_page(&frames, stream.last().unwrap().0, observer, &mut BooksUpdate::default())
+    frames
 }

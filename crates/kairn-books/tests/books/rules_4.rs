@@ -108,7 +108,7 @@ fn describe_books(books: &Books) -> String {
         let number = pending.trade.number;
         (pending, books.get_instructions(number), books.is_conflict_held(number))
     });
-    format!("{:?}", (Vec::from_iter(pending), books.list_calls(), books.shortfalls()))
+    format!("{:?}", (Vec::from_iter(pending), books.list_calls(), books.prepare_shortfalls()()))
 }
 
 #[test]

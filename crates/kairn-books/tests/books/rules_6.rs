@@ -195,7 +195,10 @@ fn describe_books(books: &Books) -> String {
     });
     let sequences =
         [CommandStream::Control, CommandStream::Trades].map(|it| books.get_last_sequence(it));
-    format!("{:?}", (Vec::from_iter(pending), books.list_calls(), sequences))
+    format!(
+        "{:?}",
+        (Vec::from_iter(pending), books.list_calls(), sequences, books.prepare_shortfalls()())
+    )
 }
 
 /// Returns the roll reasons that the statements of rules 6 gave.

@@ -115,15 +115,39 @@ fn refuses_a_call_that_differs_from_the_own_net() {
         expected.clone(),
     );
     check_refusal(
-        |stream| stream.retain(|(_, event)| !matches!(event, Event::TradeReceived { .. })),
-        expected,
+        |stream| stream.retain(|(_, event)| !matches!(event, Event::CounterpartySubmitted(_))),
+        BooksError::UnexpectedTrade(HELD_TRADE),
     );
+    // The call leaves out a trade that is in its positions.
+    let omit = |stream: &mut Stream| {
+        let call = find_last!(stream, Event::FundingCalled(call) => call);
+        call.carried.as_mut().unwrap().withdrawn =
+            [SETTLED_TRADE, HELD_TRADE].into_iter().collect();
+    };
+    check_refusal(omit, expected);
+}
+
+#[test]
+fn refuses_the_certified_settlement_of_a_trade_that_the_member_has_not_matched() {
+    let network = run_two_batches();
+    // Without the member's agreement, neither the trade's notice nor that of a match binds it.
+    let mut stream = network.streams[MEMBER.to_index()].clone();
+    remove_command(&mut stream, |command| matches!(command, Command::SetAgreements(_)));
+    let index = stream.iter().rposition(|it| matches!(it.1, Event::FundingCalled(_))).unwrap();
+    let notice = Event::MatchChanged { trades: vec![SETTLED_TRADE], is_matched: true };
+    stream.insert(index, (stream[index].0, notice));
+    let result = read_stream(&mut Books::new(&network.genesis, MEMBER), &stream, None);
+    assert_eq!(result, Err(BooksError::UnmatchedTradeSettled(SETTLED_TRADE)));
 }
 
 #[test]
 fn refuses_a_trade_and_a_call_that_were_changed_together() {
     let tamper = |stream: &mut Stream| {
-        find_last!(stream, Event::TradeReceived { terms, .. } => terms).amount += 1;
+        let trades = stream.iter_mut().filter_map(|(_, event)| match event {
+            Event::CounterpartySubmitted(notice) => Some(notice),
+            _ => None,
+        });
+        trades.take(1).for_each(|notice| notice.terms.amount += 1);
         find_last!(stream, Event::FundingCalled(call) => call).positions[0].net -= 1;
     };
     check_refusal(tamper, BooksError::PositionsMismatch(BATCH));
@@ -132,7 +156,7 @@ fn refuses_a_trade_and_a_call_that_were_changed_together() {
 #[test]
 fn refuses_a_repeated_or_unknown_trade() {
     let repeat = |stream: &mut Stream| {
-        *find_last!(stream, Event::TradeReceived { number, .. } => number) = SETTLED_TRADE
+        find_last!(stream, Event::CounterpartySubmitted(notice) => notice).number = SETTLED_TRADE
     };
     check_refusal(repeat, BooksError::UnexpectedTrade(SETTLED_TRADE));
     let unknown = TradeNumber::new(BatchId(1), 9);
@@ -249,9 +273,9 @@ fn no_corrupted_byte_panics_or_changes_a_booked_balance() {
     }
 }
 
-/// Batch 3 carries a trade that the member cannot pay for. Returns the error of the tampered stream.
-fn read_tampered_backlog(tamper: impl FnOnce(&mut Stream)) -> BooksError {
-    let mut network = Network::new(Parameters::default());
+/// Batch 3 tries a trade that the member cannot pay for. Returns the error of the tampered stream.
+fn read_tampered_backlog(rules_version: u32, tamper: impl FnOnce(&mut Stream)) -> BooksError {
+    let mut network = Network::with_rules(rules_version, Parameters::default());
     let terms = TradeTerms {
         side: Side::Buy,
         counterparty: SELLER,
@@ -272,7 +296,7 @@ fn read_tampered_backlog(tamper: impl FnOnce(&mut Stream)) -> BooksError {
     let error = read_stream(&mut books, &tampered, None).unwrap_err();
     books.rewind();
     read_stream(&mut books, honest, None).unwrap();
-    assert_eq!((books.count_pending(), books.shortfalls()), (2, &[(AssetId::CASH, 9)][..]));
+    assert_eq!(books.count_pending(), 2);
     error
 }
 
@@ -280,7 +304,7 @@ fn read_tampered_backlog(tamper: impl FnOnce(&mut Stream)) -> BooksError {
 fn refuses_carried_trades_that_differ_from_its_own() {
     let [carried, held] = [0, 1].map(|index| TradeNumber::new(BatchId(1), index));
     let edit_call = |edit: &dyn Fn(&mut CarriedTrades)| {
-        read_tampered_backlog(|stream| {
+        read_tampered_backlog(5, |stream| {
             edit(find_last!(stream, Event::FundingCalled(call) => call).carried.as_mut().unwrap())
         })
     };
@@ -294,21 +318,28 @@ fn refuses_carried_trades_that_differ_from_its_own() {
         *it = CarriedTrades { withdrawn: [carried].into_iter().collect(), ..Default::default() }
     };
     assert_eq!(edit_call(&withdraw), BooksError::PositionsMismatch(BatchId(3)));
-    let list_as_settled = |number| {
-        read_tampered_backlog(|stream| {
-            edit_statement(get_certified(stream), |statement| statement.retried.push(number));
-            certify(get_certified(stream));
-        })
-    };
-    assert_eq!(list_as_settled(carried), BooksError::TransfersMismatch(BatchId(3)));
-    assert_eq!(list_as_settled(held), BooksError::UnexpectedTrade(held));
+}
+
+#[test]
+fn refuses_the_certified_settlement_of_a_waiting_trade_without_its_transfers() {
+    let [waiting, held] = [0, 1].map(|index| TradeNumber::new(BatchId(1), index));
+    for rules_version in [5, 6] {
+        let list_as_settled = |number| {
+            read_tampered_backlog(rules_version, |stream| {
+                edit_statement(get_certified(stream), |statement| statement.retried.push(number));
+                certify(get_certified(stream));
+            })
+        };
+        assert_eq!(list_as_settled(waiting), BooksError::TransfersMismatch(BatchId(3)));
+        assert_eq!(list_as_settled(held), BooksError::UnexpectedTrade(held));
+    }
 }
 
 #[test]
 fn refuses_a_received_trade_with_another_id() {
     let trade_id = TradeId::new(b"other").unwrap();
     check_refusal(
-        |stream| *find_last!(stream, Event::TradeReceived { trade_id, .. } => trade_id) = trade_id,
+        |stream| find_last!(stream, Event::CounterpartySubmitted(it) => it).trade_id = trade_id,
         BooksError::TradesMismatch(BATCH),
     );
 }

@@ -7,7 +7,7 @@ use kairn_protocol::{BatchId, Position, TradeDate};
 use super::get_day_directory;
 use crate::{
     MemberError,
-    books::{CarriedRecord, DayOpening, StatementRecord, add_positions},
+    books::{CarriedRecord, DayOpening, StatementDetail, StatementRecord, add_positions},
     disk::{Disk, ValueFile},
 };
 
@@ -120,8 +120,10 @@ impl Disk {
     ) -> Result<Option<Vec<Position>>, MemberError> {
         let (mut net, mut next_batch) = (Vec::new(), Some(batch_id));
         while let Some(batch_id) = next_batch {
-            let record = self.read_statement(date, batch_id)?.and_then(|record| record.carried);
-            let Some(CarriedRecord { base, positions }) = record else { return Ok(None) };
+            let detail = self.read_statement(date, batch_id)?.map(|record| record.detail);
+            let Some(StatementDetail::Carried(CarriedRecord { base, positions })) = detail else {
+                return Ok(None);
+            };
             (net, next_batch) = (add_positions(&net, 1, &positions), base);
         }
         Ok(Some(net))

@@ -6,7 +6,10 @@ use kairn_protocol::{BatchId, CertifiedStatement, MemberId, Statement, TradeDate
 
 use super::trades::list_final_trades;
 use crate::{
-    BookedTrade, BooksError, MemberError, archive::LinkedFile, books::StatementRecord, disk::Disk,
+    BookedTrade, BooksError, MemberError,
+    archive::LinkedFile,
+    books::{StatementDetail, StatementRecord},
+    disk::Disk,
     statement::views::TradeState,
 };
 
@@ -139,7 +142,11 @@ impl ArchiveReader {
             return Ok(None);
         };
         let record = record.ok_or(ReadError::MissingFile)?;
-        let statement = record.certified.open_statement(self.member).map_err(BooksError::from)?;
+        let mut statement =
+            record.certified.open_statement(self.member).map_err(BooksError::from)?;
+        if let StatementDetail::Explained(explanation) = &record.detail {
+            explanation.apply_to(&mut statement)?;
+        }
         Ok(Some((record, statement)))
     }
 

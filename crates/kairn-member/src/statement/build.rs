@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Checkpoint,
-    books::{Amounts, Backlog, StatementRecord, chain_movements},
+    books::{Amounts, Backlog, StatementDetail, StatementRecord, chain_movements},
     statement::views::{FinalTradeLine, MovementView},
 };
 
@@ -256,7 +256,7 @@ impl Day {
                     let write_line = |line| write(line).map_err(ReadError::Output);
                     replay.apply_batch(header, statement, (trades, *has_all_trades), write_line)?
                 }
-                (ProofBatch::Next(_), _) => {}
+                (ProofBatch::Next(_) | ProofBatch::Reasons(_), _) => {}
                 _ => replay.skip_gap(),
             }
             Ok(())
@@ -289,7 +289,12 @@ impl Day {
                 let (mut record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
                 let has_all_trades = record.trades.is_some();
                 let trades = series.take_known_trades(&mut self.reader, &mut record)?;
-                let StatementRecord { certified, movements, .. } = record;
+                let StatementRecord { certified, movements, detail, .. } = record;
+                if let StatementDetail::Explained(explanation) = detail
+                    && !explanation.reasons.is_empty()
+                {
+                    visit(&self.header, &ProofBatch::Reasons(explanation.reasons.clone()), None)?;
+                }
                 let batch = ProofBatch::Listed { certified, movements, trades, has_all_trades };
                 visit(&self.header, &batch, Some(&statement))?;
             }

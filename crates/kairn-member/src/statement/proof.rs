@@ -8,7 +8,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::directory::ProofDirectory;
-use crate::{BookedTrade, Movement, books::Amounts};
+use crate::{
+    BookedTrade, Movement,
+    books::{Amounts, RefinedReasons},
+};
 
 pub(super) const FORMAT_VERSION: u32 = 2;
 
@@ -45,6 +48,8 @@ pub(super) enum ProofBatch {
     Gap(Box<ProofGap>),
     /// The certificate of the batch after a complete statement, which closed on a later date.
     Next(Box<Certificate>),
+    /// Precedes a `Listed` batch of rules 6. The certificate says that the member lacked cover, and this says why.
+    Reasons(RefinedReasons),
 }
 
 /// Skips batches that closed on other dates.

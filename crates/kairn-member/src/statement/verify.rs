@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     BooksError,
-    books::SignerHistory,
     books::chain_movements,
+    books::{RefinedReasons, SignerHistory},
     statement::views::{BalanceLine, U64},
 };
 
@@ -75,6 +75,8 @@ pub(super) struct Verifier<'a> {
     /// That of the last batch, whose directory has the names of all earlier ones.
     context: Option<BatchContext>,
     backlog: BacklogSummary,
+    /// For the next listed batch.
+    reasons: RefinedReasons,
     movements_digest: Digest,
     balances: BalanceReplay,
     trades: TradeReplay,
@@ -99,6 +101,7 @@ impl<'a> Verifier<'a> {
             gaps: Vec::new(),
             context: None,
             backlog: BacklogSummary::default(),
+            reasons: RefinedReasons::default(),
             movements_digest: Digest::ZERO,
             trades: TradeReplay::default(),
             movement_lines: SectionDigest::default(),
@@ -161,13 +164,18 @@ impl<'a> Verifier<'a> {
                 let statement = certified.map(|it| self.open_earlier(&it)).transpose()?;
                 return Ok(self.trades.add_earlier_batch(statement.as_ref(), &trades, &pending)?);
             }
+            ProofBatch::Reasons(reasons) => {
+                self.reasons = reasons;
+                return Ok(());
+            }
             ProofBatch::Gap(gap) => return self.skip_gap(*gap),
             ProofBatch::Next(next) => return self.end_date(&next),
             ProofBatch::Listed { certified, movements, trades, has_all_trades } => {
                 (certified, movements, trades, has_all_trades)
             }
         };
-        let (statement, result) = (self.open_next(&certified)?, &certified.certificate.result);
+        let (mut statement, result) = (self.open_next(&certified)?, &certified.certificate.result);
+        std::mem::take(&mut self.reasons).apply_to(&mut statement)?;
         let date = TradeDate::from_time_ms(result.close_time_ms);
         let (_, first_date) = *self.start.get_or_insert((result.batch_id, date));
         self.is_series_started = true;

@@ -28,7 +28,10 @@ async fn stopped_funding_survives_a_restart_and_resumes() {
     wait_for_batches(&buyer, 3).await;
     assert_eq!(list_roll_reasons(&buyer).await, [Some(RollReason::OwnNotAuthorised)]);
     assert_eq!(list_roll_reasons(&seller).await, [Some(RollReason::CounterpartyCash)]);
-    assert_eq!(buyer.read_books(|books| books.shortfalls().to_vec()).await, [(AssetId::CASH, 10)]);
+    assert_eq!(
+        buyer.read_books(|books| books.prepare_shortfalls()()).await.amounts,
+        [(AssetId::CASH, 10)]
+    );
     buyer.set_funding_enabled(true).await.unwrap();
     wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 10, 0).await;

@@ -170,13 +170,3 @@ async fn scans_of_the_books_run_one_at_a_time() {
     let times = futures::future::join_all(scans).await;
     assert!(times.is_sorted_by(|a, b| *a + Duration::from_millis(100) <= *b), "{times:?}");
 }
-
-#[tokio::test(start_paused = true)]
-async fn scan_for_an_instruction_waits_for_at_most_one_read() {
-    let mut fixture = start_network().await;
-    let (buyer, start) = (start_buyer(&mut fixture, 100).await, Instant::now());
-    let reads = (0..8).map(|_| buyer.scan_books_for_read(move |_| start.elapsed()));
-    let instruction = buyer.scan_books(move |_| start.elapsed());
-    let (read_times, time) = tokio::join!(biased; futures::future::join_all(reads), instruction);
-    assert!(time < read_times[1], "{time:?}, {read_times:?}");
-}

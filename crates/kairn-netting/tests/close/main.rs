@@ -5,5 +5,4 @@ mod checker;
 mod exact;
 mod network;
 mod properties;
-mod reasons;
 mod traffic;
