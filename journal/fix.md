@@ -33,6 +33,21 @@ TestRequest within a second of any answer, and its Heartbeat confirms all before
 A first design stopped reading while the peer did not read. That deadlocks with an engine that resends from its reading thread, so the connector now
 disconnects at 64 MiB of unread answers, which are on disk anyway.
 
+### Faults
+
+QuickFIX 1.15.1 sent 150,000 reports at about 7,000/s, and validated every answer against its `FIX44.xml`. It rejected none.
+
+| Fault | Trades in the statement | Reports with an AR | Repeated ARs |
+|---|---|---|---|
+| 8 kills of the connector | 150,000 | 150,000 | 0 |
+| The same, with a reset at each logon | 115,255 | 115,255 | 22,821 |
+| The network and the node paused for 18 s, `HeartBtInt` 5 | 150,000 | 150,000, on one connection, in 99 MB | 0 |
+
+QuickFIX discards its unsent messages at a reset, which is why that run has fewer trades.
+
+The store cannot tell a damaged record in its last segment from a torn one, and drops all from there on, with a warning.
+Unless the peer resets at logon, it then refuses the lower sequence numbers.
+
 ## Unknown tags
 
 A list of dangerous tags cannot be complete, as the CSV reader showed. So the standard's tags are a closed set, and an unlisted one rejects the report.

@@ -73,7 +73,8 @@ impl<R: BufRead> FrameReader<R> {
                 return Ok(Some(self.input.split_to(length)));
             }
             let length = match self.reader.fill_buf().map_err(|error| error.to_string())? {
-                [] if self.input.is_empty() => return Ok(None),
+                [] if self.input.is_empty() && self.frame_count > 0 => return Ok(None),
+                [] if self.input.is_empty() => return Err("the file is empty".to_owned()),
                 [] => return Err("the file ends before CheckSum (10), so it was cut".to_owned()),
                 bytes => {
                     let bytes = &bytes[..bytes.len().min(64 << 10)];

@@ -222,6 +222,7 @@ fn file_is_read_at_any_buffer_size_and_refused_if_it_is_cut() {
         assert_eq!(read_file(&file, capacity), Ok(vec![false, true]));
         let error = read_file(&file[..file.len() - 2], capacity).unwrap_err();
         assert!(error.starts_with("message 3: the file ends"), "{error}");
+        assert_eq!(read_file(b"\n", capacity), Err("message 1: the file is empty".to_owned()));
     }
 }
 
