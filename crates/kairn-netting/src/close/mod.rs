@@ -34,6 +34,7 @@ mod frozen;
 mod record;
 mod result;
 mod selection;
+mod trade_copy;
 mod transfers;
 
 pub use backlog::{
@@ -50,6 +51,7 @@ use kairn_protocol::AssetId;
 pub use record::{Blocker, EligibleTrade, SHARD_COUNT, get_shard};
 pub use result::{Close, ClosedShard, TradeChange};
 use selection::{Context, ShardState, select_trades};
+pub use trade_copy::TradeCopy;
 pub use transfers::{Net, Transfers};
 
 use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};
