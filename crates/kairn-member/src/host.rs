@@ -30,12 +30,14 @@ pub struct TradeIntake {
     pub outbox: Arc<Outbox>,
 }
 
+type IntakeParts = (MemberId, Arc<DirectoryCache>, Arc<Outbox>);
+
 /// It outlives the node, which a key rotation replaces.
 pub struct NodeHost {
     pub order: Arc<RequestOrder>,
     pub early_stop: Arc<EarlyStop>,
     pub activation_problem: ActivationProblem,
-    intake: Mutex<Option<(MemberId, Arc<DirectoryCache>, Arc<Outbox>)>>,
+    intake: Mutex<Option<IntakeParts>>,
 }
 
 impl NodeHost {

@@ -158,8 +158,9 @@ pub(crate) struct RecordWriter {
 
 impl RecordWriter {
     pub fn has_changes(&self, evidence: &Evidence) -> bool {
-        !(self.changed_rows.is_empty() && self.answered_serials.is_empty())
-            || !self.acknowledged.is_empty()
+        !(self.changed_rows.is_empty()
+            && self.answered_serials.is_empty()
+            && self.acknowledged.is_empty())
             || self.stored_confirmed != evidence.confirmed
             || self.unconverted_count.is_some()
             || self.rewrite.is_some()

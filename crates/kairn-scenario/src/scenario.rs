@@ -68,7 +68,7 @@ pub struct ScenarioEvent {
 impl ScenarioEvent {
     /// Returns the command and its signer, or `None` if the action only changes how the member
     /// answers funding calls.
-    pub fn to_command(&self) -> Option<(Principal, Command)> {
+    pub fn to_command(self) -> Option<(Principal, Command)> {
         let member = self.member;
         let command = match self.action {
             Action::Authorise(increment) => Command::Authorise(vec![increment]),

@@ -35,7 +35,7 @@ const UNKNOWN_SEQUENCE: u64 = u64::MAX;
 enum Phase {
     /// The node has no role yet. It takes rows, and signs nothing.
     Starting,
-    Active(Signer),
+    Active(Box<Signer>),
     /// The node stays active, and is claiming a further epoch.
     Suspended,
     /// Another node is active. The rows stay for a later promotion.
@@ -172,7 +172,7 @@ impl OutboxState {
         }
         self.close_groups(now);
         self.control.requeue_all(&mut self.effects);
-        (self.phase, self.epoch) = (Phase::Active(signer), epoch);
+        (self.phase, self.epoch) = (Phase::Active(Box::new(signer)), epoch);
         self.control.next_sequence = epoch.claim_sequence() + 1;
         self.groups = GroupStream::new(CommandStream::Trades.compute_first_sequence(epoch));
         self.takeover_index =
