@@ -193,7 +193,8 @@ impl Workload {
     }
 
     fn get_ample_cash(&self) -> u64 {
-        MAX_AMOUNT / 2 / self.spec.member_count as u64
+        // An amount in an ISO 20022 statement has at most 18 digits.
+        (MAX_AMOUNT / 2 / self.spec.member_count as u64).min(9 * 10u64.pow(17))
     }
 
     /// Returns the most batches that the run may need after its last trade.
