@@ -3,7 +3,7 @@
 use kairn_protocol::TradeDate;
 use serde::{Deserialize, Serialize};
 
-use crate::{Rejection, Side};
+use crate::{NewTrade, Rejection, Side};
 
 /// An accepted trade, from the member's side.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,21 @@ pub struct TradeSummary {
     pub quantity: u64,
     /// In minor units.
     pub amount: u64,
+}
+
+impl TradeSummary {
+    pub fn from_new_trade(trade: &NewTrade, trade_number: u64) -> Self {
+        Self {
+            trade_number,
+            trade_id: trade.request.trade_id.clone(),
+            trade_date: trade.trade_date,
+            side: trade.side,
+            counterparty: trade.get_counterparty().to_owned(),
+            isin: trade.request.isin.clone(),
+            quantity: trade.request.quantity.0,
+            amount: trade.request.amount.0,
+        }
+    }
 }
 
 /// What the member's own message said, and each status repeats.

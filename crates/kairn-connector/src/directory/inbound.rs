@@ -29,6 +29,8 @@ use crate::{
 
 const MAX_CLAIMED_FILES: usize = 10_000;
 const CHUNK_MESSAGES: usize = 20_000;
+/// Only events remove trades from the state, so a long file must not delay them to its end.
+const MAX_TURN_MESSAGES: usize = 5 * CHUNK_MESSAGES;
 /// A sender should rename a complete file into the directory. This delay also covers a short copy.
 const MIN_FILE_AGE: Duration = Duration::from_millis(250);
 const UNANSWERED_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -152,6 +154,9 @@ impl Channel {
             let mut message = message.with_context(|| format!("{} has changed", path.display()))?;
             if chunk.messages.len() == CHUNK_MESSAGES || chunk.is_prerequisite(&message) {
                 self.apply_chunk(chunk).await?;
+                if self.inbound_turn_messages >= MAX_TURN_MESSAGES {
+                    self.process_events(0).await?;
+                }
             }
             self.resolve_references(&mut message, chunk);
             chunk.messages.push(((digest, index), message));
@@ -230,6 +235,7 @@ impl Channel {
         if messages.is_empty() {
             return Ok(());
         }
+        self.inbound_turn_messages += messages.len();
         self.context.metrics.received.inc_by(messages.len() as u64);
         let outcomes = self.execute_messages(&messages).await?;
         for ((origin, message), outcome) in messages.iter().zip(outcomes) {
@@ -320,16 +326,7 @@ impl Channel {
         trade: &NewTrade,
         (trade_number, batch_id): (u64, u64),
     ) -> anyhow::Result<()> {
-        let summary = TradeSummary {
-            trade_number,
-            trade_id: trade.request.trade_id.clone(),
-            trade_date: trade.trade_date,
-            side: trade.side,
-            counterparty: trade.get_counterparty().to_owned(),
-            isin: trade.request.isin.clone(),
-            quantity: trade.request.quantity.0,
-            amount: trade.request.amount.0,
-        };
+        let summary = TradeSummary::from_new_trade(trade, trade_number);
         let details = OwnDetails {
             own_reference: own_reference.to_owned(),
             is_face_amount: trade.is_face_amount,

@@ -2,7 +2,8 @@
 //!
 //! One task alternates between inbound files and the member's events. Each step makes its outbound
 //! files durable before it commits its state, so a crash repeats the step with the same message ids.
-//! Claimed files are finished before any event is read, so a trade's statuses have its `TxId`.
+//! An interrupted inbound step is repeated before any event is read, so a trade's statuses have its
+//! `TxId`.
 
 mod events;
 mod inbound;
@@ -45,6 +46,8 @@ struct Channel {
     inbound_directory: PathBuf,
     outbound: OutboundDirectory,
     state: State,
+    inbound_turn_start: Instant,
+    inbound_turn_messages: usize,
 }
 
 /// Runs until it fails or is dropped. It blocks on file I/O, so give it a thread of its own.
@@ -66,20 +69,27 @@ pub(crate) async fn run_channel(
         inbound_directory,
         outbound: OutboundDirectory::new(outbound_directory, &context),
         state: events::open_state(&context).await?,
+        inbound_turn_start: Instant::now(),
+        inbound_turn_messages: 0,
         context,
     };
     loop {
-        let start = Instant::now();
         let has_files = channel.process_inbound_files().await?;
-        let deadline = Instant::now() + MIN_EVENT_TURN.max(start.elapsed());
-        let mut wait_ms = if has_files { 0 } else { IDLE_WAIT_MS };
-        while channel.process_event_page(wait_ms).await? && Instant::now() < deadline {
-            wait_ms = 0;
-        }
+        channel.process_events(if has_files { 0 } else { IDLE_WAIT_MS }).await?;
     }
 }
 
 impl Channel {
+    /// Call it only while every message that was sent to the node has a committed reply.
+    async fn process_events(&mut self, mut wait_ms: u64) -> anyhow::Result<()> {
+        let deadline = Instant::now() + MIN_EVENT_TURN.max(self.inbound_turn_start.elapsed());
+        while self.process_event_page(wait_ms).await? && Instant::now() < deadline {
+            wait_ms = 0;
+        }
+        (self.inbound_turn_start, self.inbound_turn_messages) = (Instant::now(), 0);
+        Ok(())
+    }
+
     fn get_today(&self) -> TradeDate {
         TradeDate::from_time_ms(self.context.environment.get_time_ms())
     }

@@ -3,7 +3,7 @@
 use std::io::BufRead;
 
 use jiff::Timestamp;
-use kairn_protocol::{TradeDate, normalize_bic, parse_trade_date};
+use kairn_protocol::{TradeDate, is_valid_isin, normalize_bic, parse_trade_date};
 
 use super::{
     MAX_REFERENCE_CHARACTERS, NO_REFERENCE,
@@ -264,13 +264,17 @@ fn read_cancellation(
         let text = "the message names no trade; give its TxId, or the AcctSvcrTxId of a status";
         return Err(Rejection::new(Code::Reference, text));
     };
+    let isin = document.get_token(Field::Isin);
+    if isin.is_some_and(|isin| !is_valid_isin(isin)) {
+        return Err(reject_field(document, Field::Isin, Code::Instrument, "is not a valid ISIN"));
+    }
     let parse_amount =
         |text| mapper.parse_amount(text, require_token(document, Field::Currency, Code::Currency)?);
     Ok(Cancellation {
         target,
         trade_date: read_trade_date(document)?,
         side: Some(read_side(document)?),
-        isin: document.get_token(Field::Isin).map(str::to_owned),
+        isin: isin.map(str::to_owned),
         quantity: read_quantity(document)?.map(|it| mapper.parse_quantity(it.0)).transpose()?,
         amount: document.get_token(Field::Amount).map(parse_amount).transpose()?,
     })

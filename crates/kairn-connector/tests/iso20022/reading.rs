@@ -327,6 +327,7 @@ fn cancellation_names_its_trade_by_reference_or_number() {
         <SttlmQty><Qty><Unit>3</Unit></Qty></SttlmQty></TxDtls>"#;
     let text = format_cancellation("OWN-1", "DELI", details);
     validate_messages(&text);
+    expect_rejection(&text.replace("US037", "US"), Code::Instrument, "not a valid ISIN");
     let cancellation = read_cancellation(&text);
     assert_eq!(cancellation.target, TradeTarget::Id("OWN-1".to_owned()));
     assert_eq!((cancellation.side, cancellation.quantity), (Some(Side::Sell), Some(3)));
