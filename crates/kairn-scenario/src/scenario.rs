@@ -95,7 +95,7 @@ pub struct ScheduledInstruction {
 
 impl ScheduledInstruction {
     /// `number` is that of the member's trade with the id, if the ledger has accepted one.
-    pub(crate) fn to_command(&self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
+    pub(crate) fn to_command(self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
         match (self.instruction, number) {
             (Instruction::Hold, Some(trade)) => Command::Hold { trade },
             (Instruction::Release, Some(trade)) => Command::Release { trade },
