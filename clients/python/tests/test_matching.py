@@ -105,7 +105,7 @@ def test_default_agreement_is_set_and_listed(cluster, buyer):
 def test_trade_that_is_submitted_on_hold_settles_after_its_release(
     cluster, buyer, create_trade, tmp_path, interface
 ):
-    trade = msgspec.structs.replace(create_trade(), hold=True)
+    trade = kairn.TradeWithOptions(**msgspec.structs.asdict(create_trade()), hold=True)
     if interface == "python":
         buyer.submit_trade(trade)
     else:

@@ -65,8 +65,9 @@ def test_file_of_queued_trades_repeats_each_submission(cluster, proxy, create_tr
     page = {"trades": rows, "total_count": 2, "no_conflict_hold_indexes": [1]}
     proxy.faults += [(200, page), (200, page)]
     with proxy.connect() as client:
-        page["trades"] = [row | {"amount": "1"}, row | {"amount": "2"}]
-        assert [it.amount for it in client.list_queued_trades(holds_conflicts=False)] == [2]
+        page["trades"] = [row | {"amount": "1"}, row | {"amount": "2", "hold": True}]
+        (queued,) = client.list_queued_trades(holds_conflicts=False)
+        assert (queued.amount, queued.hold) == (2, True)
     page["trades"] = rows
     path = cluster.directory / "queued.csv"
     path.write_text(proxy.run_command("queued"))

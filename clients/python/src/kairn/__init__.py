@@ -60,6 +60,7 @@ from .models import (
     TradeDetails,
     TradeReference,
     TradeResult,
+    TradeWithOptions,
 )
 from .statements import (
     BalanceLine,
@@ -133,6 +134,7 @@ __all__ = [
     "TradeReference",
     "TradeRejected",
     "TradeResult",
+    "TradeWithOptions",
     "UnavailableError",
     "UnknownEvent",
     "VerificationError",

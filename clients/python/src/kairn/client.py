@@ -45,6 +45,7 @@ from .models import (
     Trade,
     TradeDetails,
     TradeResult,
+    TradeWithOptions,
     check_amount,
     check_date,
     check_trade_id,
@@ -67,7 +68,7 @@ class _SubmitResponse:
     results: list[TradeResult]
 
 
-class _QueuedTrade(Trade, frozen=True):
+class _QueuedTrade(TradeWithOptions, frozen=True):
     """An outbox can hold a `quantity` or an `amount` that `Trade` refuses, and the ledger rejects."""
 
     def __post_init__(self) -> None:
@@ -75,7 +76,7 @@ class _QueuedTrade(Trade, frozen=True):
 
     def to_trade(self) -> Trade:
         fields: dict[str, Any] = {**asdict(self), "quantity": 1, "amount": 1}
-        trade = Trade(**fields)
+        trade = TradeWithOptions(**fields, hold=True) if fields.pop("hold") else Trade(**fields)
         force_setattr(trade, "quantity", self.quantity)
         force_setattr(trade, "amount", self.amount)
         return trade
@@ -102,7 +103,8 @@ def _check_trade_fields(trade: object) -> None:
     """Refuse an object with a field that the request would drop, such as a subclass of `Trade`."""
     if not isinstance(trade, Trade):
         raise TypeError(f"a trade must be a kairn.Trade, not {type(trade).__name__}")
-    unknown_fields = [it for it in trade.__struct_fields__ if it not in Trade.__struct_fields__]
+    base = TradeWithOptions if isinstance(trade, TradeWithOptions) else Trade
+    unknown_fields = [it for it in trade.__struct_fields__ if it not in base.__struct_fields__]
     if unknown_fields:
         raise TypeError(
             f"{type(trade).__name__} has the unknown fields {unknown_fields}, which Kairn would "
@@ -121,7 +123,7 @@ def _encode_trade(trade: Trade) -> _EncodedTrade:
         trade.isin,
         str(trade.quantity),
         str(trade.amount),
-        trade.hold,
+        isinstance(trade, TradeWithOptions) and trade.hold,
     )
 
 

@@ -56,8 +56,6 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
     isin: str
     quantity: int
     amount: int
-    # Whether the member holds the trade from its submission on. It is no term of the trade.
-    hold: bool = False
 
     def __post_init__(self) -> None:
         check_trade_id(self.trade_id)
@@ -65,6 +63,16 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
             raise TypeError(f"trade_date must be a datetime.date, not {self.trade_date!r}")
         check_amount("quantity", self.quantity)
         check_amount("amount", self.amount)
+
+
+class TradeWithOptions(Trade, frozen=True, kw_only=True):
+    """A trade with optional fields. `Trade` lacks them, so that its `asdict` keeps its keys."""
+
+    # Whether the member holds the trade from its submission on. It is no term of the trade.
+    hold: bool = False
+
+    def __post_init__(self) -> None:
+        Trade.__post_init__(self)
         if type(self.hold) is not bool:
             raise TypeError(f"hold must be a bool, not {self.hold!r}")
 
