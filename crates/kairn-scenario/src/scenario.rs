@@ -68,7 +68,7 @@ pub struct ScenarioEvent {
 impl ScenarioEvent {
     /// Returns the command and its signer, or `None` if the action only changes how the member
     /// answers funding calls.
-    pub fn to_command(&self) -> Option<(Principal, Command)> {
+    pub fn to_command(self) -> Option<(Principal, Command)> {
         let member = self.member;
         let command = match self.action {
             Action::Authorise(increment) => Command::Authorise(vec![increment]),
@@ -95,7 +95,7 @@ pub struct ScheduledInstruction {
 
 impl ScheduledInstruction {
     /// `number` is that of the member's trade with the id, if the ledger has accepted one.
-    pub(crate) fn to_command(&self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
+    pub(crate) fn to_command(self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
         match (self.instruction, number) {
             (Instruction::Hold, Some(trade)) => Command::Hold { trade },
             (Instruction::Release, Some(trade)) => Command::Release { trade },
