@@ -58,10 +58,10 @@ The connector's directories, one run each. Each trade gets a sese.024 and a sese
 | 100,000 in one file | 3.8 s | 5.1 s | 95 MiB |
 | 500,000 in one file, events after the file | 19.3 s | 26.9 s | 322 MiB |
 | 10,000 files of one message | 1.2 s | 2.1 s | |
-| 500,000 in one file, events after each 100,000; a debug build | 37.4 s | 39.1 s | 137 MiB |
+| 500,000 in one file, events after each 100,000; a new process | 27.1 s | 28.5 s | 130 MiB |
 
-The last row is today's design, which has not been timed in an optimised build. From the third row, expect about 18,500 trades a second
-for a long file: each is read twice, and gets two messages.
+The last row is the present design: 17,600 trades a second for a long file, with 35,000 messages a second written. So on this loaded machine the connector
+reads a long file at less than the target. One thread parses each message twice and writes two for it, and was busy for 24.6 s of the 28.5 s.
 
 ## What went wrong
 
