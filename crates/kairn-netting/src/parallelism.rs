@@ -45,11 +45,15 @@ impl Parallelism {
         }
     }
 
-    /// Sorts `items`. The order of those with equal keys is unspecified, so no result may depend on it.
-    pub fn sort_by_key<T: Send, K: Ord>(self, items: &mut [T], get_key: impl Fn(&T) -> K + Sync) {
-        match self.limit_to(items.len() / 4) {
-            Self::Sequential => items.sort_unstable_by_key(get_key),
-            Self::CurrentPool => items.par_sort_unstable_by_key(get_key),
+    /// Sorts `items`, on several threads only if there are very many. Equal items must be identical.
+    pub fn sort_items<T: Send + Ord>(self, items: &mut [T]) {
+        // The sort of the standard library is about twice as fast on each thread as that of rayon.
+        match self.limit_to(items.len() / 16) {
+            Self::Sequential => items.sort_unstable(),
+            Self::CurrentPool => {
+                let (lower, _, upper) = items.select_nth_unstable(items.len() / 2);
+                self.join(|| self.sort_items(lower), || self.sort_items(upper));
+            }
         }
     }
 

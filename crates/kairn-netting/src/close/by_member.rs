@@ -10,10 +10,7 @@ pub struct ByMember<T>(Option<Grouped<T>>);
 
 impl<T: Copy> ByMember<T> {
     /// Keeps the order of each member's values.
-    pub(super) fn new(
-        member_count: usize,
-        values: impl Iterator<Item = (MemberId, T)> + Clone,
-    ) -> Self {
+    pub fn new(member_count: usize, values: impl Iterator<Item = (MemberId, T)> + Clone) -> Self {
         let pairs = values.map(|(member, value)| (member.to_index(), value));
         let first = pairs.clone().next();
         Self(

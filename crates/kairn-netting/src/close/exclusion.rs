@@ -240,8 +240,12 @@ impl ExclusionInput<'_> {
                 (!frozen.withdrawn.contains(index as usize)).then(|| &frozen.items[index as usize])
             };
             let sales = frozen.get_sales(slot).filter_map(get_item);
-            let purchases =
-                frozen.purchases_by_slot.get(slot as usize).iter().copied().filter_map(get_item);
+            let purchases = frozen
+                .get_purchases_by_slot()
+                .get(slot as usize)
+                .iter()
+                .copied()
+                .filter_map(get_item);
             let mut receipts = std::mem::take(&mut position.legs);
             receipts.extend(sales.map(|item| (item.buyer, -i128::from(item.quantity))));
             receipts.extend(purchases.map(|item| (item.seller, i128::from(item.quantity))));

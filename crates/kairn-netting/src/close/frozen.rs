@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::OnceLock};
 
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 use kairn_protocol::{AssetId, BatchId, MemberId, Position, Trade, TradeNumber};
 
 use super::{
@@ -10,7 +11,10 @@ use super::{
     edges::CashEdges,
     record::{Record, convert_to_age, get_book, get_instrument, get_order, get_shard},
 };
-use crate::{Parallelism, grouping::Grouped};
+use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};
+
+/// No capped cover has this value.
+pub(super) const UNKNOWN_COVER: u64 = u64::MAX;
 
 /// A trade with the slots of its two securities positions.
 #[derive(Clone, Copy, Debug)]
@@ -73,12 +77,16 @@ pub(super) struct FrozenShard {
     pub nets: Vec<i128>,
     /// By slot, with the withdrawn trades. It saturates.
     pub gross_sales: Vec<u64>,
+    /// A cache, by slot: its cover, or [`UNKNOWN_COVER`]. It is empty until the covers are read.
+    pub covers: Vec<u64>,
     /// By slot: its first sale. One more entry ends the last slot.
     sale_starts: Vec<u32>,
     /// By book: its first slot. One more entry ends the last book.
     slot_starts: Vec<u32>,
-    pub purchases_by_slot: Grouped<u32>,
-    pub purchases_by_member: Grouped<u32>,
+    /// The funding calls need neither index, so their first use builds them.
+    purchases_by_slot: OnceLock<Grouped<u32>>,
+    purchases_by_member: OnceLock<Grouped<u32>>,
+    member_count: usize,
 }
 
 impl FrozenShard {
@@ -147,21 +155,17 @@ impl FrozenShard {
         crate::grouping::convert_counts_to_starts(&mut sale_starts, 0);
         let indexed = items.iter().zip(0u32..);
         Self {
-            aged_items: indexed.clone().filter(|it| it.0.age < max_age).map(|it| it.1).collect(),
-            purchases_by_slot: Grouped::new(
-                keys.len(),
-                indexed.clone().map(|(item, index)| (item.buyer_slot as usize, index)),
-            ),
-            purchases_by_member: Grouped::new(
-                member_count,
-                indexed.map(|(item, index)| (item.buyer.to_index(), index)),
-            ),
+            aged_items: indexed.filter(|it| it.0.age < max_age).map(|it| it.1).collect(),
+            purchases_by_slot: OnceLock::new(),
+            purchases_by_member: OnceLock::new(),
+            member_count,
             old_blockers: match blockers {
                 [] => Vec::new(),
                 _ => {
                     by_book.values().iter().map(|it| blockers.get(*it as usize).copied()).collect()
                 }
             },
+            covers: Vec::new(),
             withdrawn: FixedBitSet::new(),
             submitted_by_buyer,
             items,
@@ -173,13 +177,35 @@ impl FrozenShard {
         }
     }
 
+    /// Returns the indexes of the items, by their buyer's slot.
+    #[inline]
+    pub fn get_purchases_by_slot(&self) -> &Grouped<u32> {
+        self.purchases_by_slot.get_or_init(|| {
+            Grouped::new(
+                self.keys.len(),
+                self.items.iter().map(|it| it.buyer_slot as usize).zip(0..),
+            )
+        })
+    }
+
+    /// Returns the indexes of the items, by buyer.
+    #[inline]
+    pub fn get_purchases_by_member(&self) -> &Grouped<u32> {
+        self.purchases_by_member.get_or_init(|| {
+            Grouped::new(
+                self.member_count,
+                self.items.iter().map(|it| it.buyer.to_index()).zip(0..),
+            )
+        })
+    }
+
     /// Returns the number of pairs of slots that have a delivery between them.
     fn count_legs(&self) -> u64 {
         // By slot: the last slot that counted its leg with it.
         let (mut last_slots, mut count) = (vec![u32::MAX; self.keys.len()], 0);
         for slot in 0..self.keys.len() as u32 {
             let sales = self.get_sales(slot).map(|index| &self.items[index as usize]);
-            let purchases = self.purchases_by_slot.get(slot as usize).iter();
+            let purchases = self.get_purchases_by_slot().get(slot as usize).iter();
             for item in sales.chain(purchases.map(|index| &self.items[*index as usize])) {
                 let other = item.buyer_slot ^ item.seller_slot ^ slot;
                 if item.quantity > 0 {
@@ -261,6 +287,8 @@ pub struct FrozenBatch {
     /// With the withdrawn trades.
     pub(super) edge_count: u64,
     leg_count: OnceLock<u64>,
+    /// By member: whether the shards' cached covers of it are outdated.
+    pub(super) has_outdated_covers: Vec<bool>,
     /// The number of trades that were moved from the backlog.
     pub(super) moved_count: u64,
     /// Without the withdrawn trades.
@@ -282,7 +310,16 @@ impl FrozenBatch {
         let totals = iter_members(member_count).map(|member| edges.get_totals(member));
         let cash_nets = totals.map(|totals| totals.sales - totals.purchases).collect();
         let (edge_count, leg_count) = (edges.edge_count(), OnceLock::new());
-        Self { batch_id, cash_nets, edge_count, leg_count, moved_count: 0, edges, shards }
+        Self {
+            batch_id,
+            cash_nets,
+            edge_count,
+            leg_count,
+            has_outdated_covers: vec![false; member_count],
+            moved_count: 0,
+            edges,
+            shards,
+        }
     }
 
     /// Nets each shard again, without its withdrawn trades, and with the trades and blockers that
@@ -332,6 +369,35 @@ impl FrozenBatch {
             parallelism.map(&self.shards, FrozenShard::count_legs).into_iter().sum()
         });
         *self.leg_count.get_or_init(|| count)
+    }
+
+    /// Reads the covers, and builds an index, that a close needs. That changes no result, provided that the caller
+    /// reports each difference from the close's cover with [`Self::note_cover_change`].
+    pub fn cache_covers(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
+        let parallelism = parallelism.limit_to(self.count_trades());
+        self.has_outdated_covers.fill(false);
+        parallelism.map(self.shards.iter_mut().enumerate(), |(index, shard)| {
+            shard.get_purchases_by_member();
+            shard.covers = vec![UNKNOWN_COVER; shard.keys.len()];
+            for slot in shard.items.iter().map(|item| item.seller_slot as usize).dedup() {
+                let SlotKey { book, member } = shard.keys[slot];
+                shard.covers[slot] =
+                    get_capped_cover(cover, member, get_instrument(index, book.into()));
+            }
+        });
+    }
+
+    /// Discards the cached cover of `member` in `asset`, or in all assets if that is `None`.
+    pub fn note_cover_change(&mut self, member: MemberId, asset: Option<AssetId>) {
+        let Some(asset) = asset else {
+            return self.has_outdated_covers.get_mut(member.to_index()).map_or((), |it| *it = true);
+        };
+        let shard = &mut self.shards[get_shard(asset)];
+        if !shard.covers.is_empty()
+            && let Some(slot) = shard.find_slot(SlotKey::new(get_book(asset), member))
+        {
+            shard.covers[slot as usize] = UNKNOWN_COVER;
+        }
     }
 
     /// Returns whether [`Self::count_legs`] returns at once.

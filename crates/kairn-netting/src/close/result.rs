@@ -1,7 +1,11 @@
 //! The result of a close, built once from the decision.
 
-use std::{hint::select_unpredictable, sync::Arc};
+use std::{
+    hint::select_unpredictable,
+    sync::{Arc, OnceLock},
+};
 
+use itertools::Itertools;
 use kairn_protocol::{AssetId, BatchCounts, MemberId, Trade, TradeNumber};
 
 use super::{
@@ -39,10 +43,9 @@ pub struct ClosedShard {
     pub transfers: Arc<Transfers>,
     /// Whether `transfers` are those of the prepared close, so that their encodings and digests are too.
     pub is_reused: bool,
-    /// Each change is listed for both parties, in ascending order of number.
-    pub trade_changes: ByMember<TradeChange>,
-    /// In ascending order of number.
-    pub all_changes: Vec<TradeChange>,
+    pub trade_changes: Vec<TradeChange>,
+    /// The indexes of `trade_changes`, in ascending order of number. The first lookup builds it.
+    sorted_indexes: OnceLock<Vec<u32>>,
 }
 
 /// The outcome of a batch. Every debit in it is covered, and each asset's transfers sum to zero.
@@ -63,8 +66,15 @@ pub struct Close {
 impl Close {
     /// Returns the change of the trade with `number`, if it has one.
     pub fn find_change(&self, number: TradeNumber) -> Option<&TradeChange> {
-        self.shards.iter().find_map(|ClosedShard { all_changes, .. }| {
-            Some(&all_changes[all_changes.binary_search_by_key(&number, |it| it.number).ok()?])
+        self.shards.iter().find_map(|ClosedShard { trade_changes, sorted_indexes, .. }| {
+            let get_number = |index: &u32| trade_changes[*index as usize].number;
+            let indexes = sorted_indexes.get_or_init(|| {
+                (0..trade_changes.len() as u32).sorted_by_cached_key(get_number).collect()
+            });
+            Some(
+                &trade_changes
+                    [indexes[indexes.binary_search_by_key(&number, get_number).ok()?] as usize],
+            )
         })
     }
 
@@ -152,7 +162,6 @@ fn list_trade_changes(
             changes.push(TradeChange::new(item, *old, state.get_blocker()));
         }
     }
-    changes.sort_unstable_by_key(|change| change.number);
     (changes, totals)
 }
 
@@ -186,10 +195,9 @@ pub(super) fn build_close(
         let reused = prepared.filter(|transfers| transfers.nets() == nets).cloned();
         let is_reused = reused.is_some();
         let transfers = reused.unwrap_or_else(|| Arc::new(Transfers::new(nets, member_count)));
-        let (all_changes, totals) = list_trade_changes(&shard, decision, member_count);
-        let sides = all_changes.iter().flat_map(|it| [(it.buyer, *it), (it.seller, *it)]);
-        let trade_changes = ByMember::new(member_count, sides);
-        Ok((ClosedShard { transfers, is_reused, trade_changes, all_changes }, totals))
+        let (trade_changes, totals) = list_trade_changes(&shard, decision, member_count);
+        let sorted_indexes = OnceLock::new();
+        Ok((ClosedShard { transfers, is_reused, trade_changes, sorted_indexes }, totals))
     });
     let (shards, totals): (Vec<_>, Vec<_>) = results.into_iter().collect::<Result<_, _>>()?;
 

@@ -74,25 +74,21 @@ fn compute_exclusions(trades: &[&Trade], accounts: &Accounts) -> Vec<Exclusion> 
     exclusions
 }
 
-/// Returns the blocker of each trade after `close`, and checks that both parties are told the same.
+/// Returns the blocker of each trade after `close`.
 fn list_blockers(
     close: &Close,
     trades: &[(EligibleTrade, Option<Blocker>)],
 ) -> Vec<Option<Blocker>> {
     let mut changes = BTreeMap::new();
     for (index, shard) in close.shards.iter().enumerate() {
-        for member in (0..close.summaries.len() as u16).map(MemberId) {
-            let member_changes = shard.trade_changes.get(member);
-            assert!(member_changes.is_sorted_by(|left, right| left.number < right.number));
-            changes.extend(member_changes.iter().map(|it| ((it.number, member, index), *it)));
+        for change in &shard.trade_changes {
+            assert_eq!(changes.insert((change.number, index), *change), None);
         }
     }
     let blockers = trades.iter().map(|(EligibleTrade { trade, .. }, old)| {
-        let [buyer, seller] = [trade.buyer, trade.seller]
-            .map(|party| changes.remove(&(trade.number, party, get_shard(trade.instrument))));
-        assert_eq!(buyer, seller);
-        assert_eq!(close.find_change(trade.number), buyer.as_ref());
-        let Some(change) = buyer else { return *old };
+        let change = changes.remove(&(trade.number, get_shard(trade.instrument)));
+        assert_eq!(close.find_change(trade.number), change.as_ref());
+        let Some(change) = change else { return *old };
         assert_eq!(
             (change.old_blocker, change.buyer, change.seller),
             (*old, trade.buyer, trade.seller)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use kairn_netting::{
     Parallelism,
     close::{
@@ -32,11 +33,16 @@ fn create_network(seed: u64, traffic: &Traffic) -> Network {
 fn assert_equal_closes(actual: &Close, expected: &Close) {
     assert_eq!(actual.decision, expected.decision);
     assert_eq!((actual.counts, &actual.summaries), (expected.counts, &expected.summaries));
+    for (actual, expected) in actual.shards.iter().zip(&expected.shards) {
+        let changes = [actual, expected]
+            .map(|shard| shard.trade_changes.iter().sorted_by_key(|it| it.number));
+        let [actual, expected] = changes.map(Vec::from_iter);
+        assert_eq!(actual, expected);
+    }
     for member in (0..expected.summaries.len() as u16).map(MemberId) {
         assert_eq!(actual.cash_transfers.get(member), expected.cash_transfers.get(member));
         for (actual, expected) in actual.shards.iter().zip(&expected.shards) {
             assert_eq!(actual.transfers.get(member), expected.transfers.get(member));
-            assert_eq!(actual.trade_changes.get(member), expected.trade_changes.get(member));
         }
     }
 }

@@ -51,6 +51,7 @@ impl CurrentSettlement {
         assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
         let batch = self.open_batches.pop_front().expect("a batch is funding");
         self.record_answers(&batch);
+        self.note_limiting_caps(&batch.caps);
 
         let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };

@@ -1,8 +1,10 @@
-//! Does the work of `CloseFunding` while members answer the funding call, if no trade waits and the
-//! balances suffice for the whole batch. It is a cache, and changes no result.
+//! Does work of `CloseFunding` while members answer the funding call. It is a cache, and changes no result.
 //!
-//! Otherwise the result depends on each cap and deposit up to `CloseFunding`, so it is not prepared.
-//! `journal/close.md` has the measurements.
+//! If no trade waits and the balances suffice for the whole batch, that is the close and the statements.
+//! Otherwise the result depends on each cap and deposit up to `CloseFunding`, so only the sellers' balances
+//! are read ahead. `journal/close.md` has the measurements.
+
+use std::sync::Arc;
 
 use kairn_netting::{Cover, Parallelism, close::Close};
 use kairn_protocol::{AssetId, MemberId};
@@ -11,7 +13,10 @@ use super::{
     CurrentSettlement,
     statements::{PreparedStatement, StatementInputs},
 };
-use crate::{member_table::map_members, settlement::cover::BatchCover};
+use crate::{
+    member_table::{iter_member_ids, map_members},
+    settlement::cover::{BatchCaps, BatchCover},
+};
 
 /// What has been prepared for the oldest frozen batch.
 #[derive(Debug, Default)]
@@ -19,7 +24,7 @@ pub(super) enum Preparation {
     #[default]
     NotStarted,
     /// A trade waits, or a balance is too low.
-    Impossible,
+    Uncovered,
     /// The statements are by member, and empty until the next step.
     Covered(Box<Close>, Vec<PreparedStatement>),
 }
@@ -51,7 +56,10 @@ impl CurrentSettlement {
                 self.preparation = match self.book.compute_covered_close(&get_balance, parallelism)
                 {
                     Some(close) => Preparation::Covered(Box::new(close), Vec::new()),
-                    None => Preparation::Impossible,
+                    None => {
+                        self.book.cache_covers(&get_balance, parallelism);
+                        Preparation::Uncovered
+                    }
                 };
             }
             Preparation::Covered(close, statements) if statements.len() < frozen.member_count() => {
@@ -66,13 +74,24 @@ impl CurrentSettlement {
                 };
                 match inputs.prepare_statements(parallelism) {
                     Some(prepared) => *statements = prepared,
-                    None => self.preparation = Preparation::Impossible,
+                    None => self.preparation = Preparation::Uncovered,
                 }
             }
             _ if !frozen.has_leg_count() => _ = frozen.count_legs(parallelism),
             _ => return false,
         }
         true
+    }
+
+    /// Discards the cached covers that `caps`, which are by member, make differ from the balances.
+    pub(super) fn note_limiting_caps(&mut self, caps: &[Option<Arc<BatchCaps>>]) {
+        for (member, caps) in iter_member_ids().zip(caps) {
+            match caps {
+                None => self.book.note_funding_cover_change(member, None),
+                Some(caps) => (caps.delivery_caps.iter())
+                    .for_each(|cap| self.book.note_funding_cover_change(member, Some(cap.asset))),
+            }
+        }
     }
 }
 

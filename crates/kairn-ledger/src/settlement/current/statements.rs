@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kairn_netting::{
     Parallelism,
-    close::{Blocker, Close},
+    close::{Blocker, ByMember, Close},
 };
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Statement,
@@ -32,11 +32,40 @@ pub(super) struct MemberResult {
     pub statement_digest: Digest,
 }
 
+/// A trade that a statement names, with the reason why it does not settle, or none if it does.
+///
+/// It has 8 bytes, because a statement after a long default sorts millions. The high bits are the
+/// number's distance from the end of the batch, so the order is descending by number, and then by reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct TradeOutcome(u64);
+
+impl TradeOutcome {
+    const REASON_BITS: u32 = 4;
+
+    /// `end` is the first number of the next batch.
+    #[inline]
+    fn new(end: TradeNumber, number: TradeNumber, reason: Option<RollReason>) -> Self {
+        let distance = (end.0 - number.0).strict_mul(1 << Self::REASON_BITS);
+        Self(distance + reason.map_or(0, |reason| reason as u64 + 1))
+    }
+
+    #[inline]
+    fn get_number(self, end: TradeNumber) -> TradeNumber {
+        TradeNumber(end.0 - (self.0 >> Self::REASON_BITS))
+    }
+
+    #[inline]
+    fn get_reason(self) -> Option<RollReason> {
+        (self.0 % (1 << Self::REASON_BITS))
+            .checked_sub(1)
+            .map(|index| RollReason::ALL[index as usize])
+    }
+}
+
 /// The trades that one member's statement names.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct ListedTrades {
-    /// Each with the reason why it does not settle, or `None` if it does.
-    outcomes: Vec<(TradeNumber, Option<RollReason>)>,
+    outcomes: Vec<TradeOutcome>,
     cancelled: TradeNumberSet,
 }
 
@@ -77,6 +106,7 @@ impl StatementInputs<'_> {
         prepared: Vec<PreparedStatement>,
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
+        let changes = self.group_changes(parallelism);
         let is_checked = !prepared.is_empty();
         let prepared = prepared.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
         let inputs = self.list_trades().into_iter().zip(prepared);
@@ -85,7 +115,9 @@ impl StatementInputs<'_> {
                 prepared.filter(|it| it.listed == listed && it.is_funded(member, self.cover));
             let compute_draws = |nets: &_| compute_standing_draws(self.cover, member, nets);
             (valid.map(|prepared| prepared.result))
-                .or_else(|| self.build_result(member, listed, compute_draws, parallelism))
+                .or_else(|| {
+                    self.build_result(member, (listed, &changes), compute_draws, parallelism)
+                })
                 .expect("a debit exceeds its balance, or a net exceeds the supply")
         });
         if !is_checked {
@@ -94,16 +126,36 @@ impl StatementInputs<'_> {
         results
     }
 
-    /// Returns `None` if a debit exceeds its balance.
+    /// The close must have no trade change. Returns `None` if a debit exceeds its balance.
     pub fn prepare_statements(&self, parallelism: Parallelism) -> Option<Vec<PreparedStatement>> {
         let statements = map_members(parallelism, self.list_trades(), |member, listed| {
-            let result = self.build_result(member, listed.clone(), |_| Vec::new(), parallelism)?;
+            let result =
+                self.build_result(member, (listed.clone(), &[]), |_| Vec::new(), parallelism)?;
             let movements_digest = self.cover.accounts[member.to_index()].movements_digest;
             Some(PreparedStatement { result, listed, movements_digest })
         });
         let statements = statements.into_iter().collect::<Option<Vec<_>>>()?;
         assert_zero_sum(statements.iter().map(PreparedStatement::get_nets));
         Some(statements)
+    }
+
+    fn get_end(&self) -> TradeNumber {
+        TradeNumber::new(self.batch.batch_id.next(), 0)
+    }
+
+    /// Returns, by shard, the trades that the close changed.
+    fn group_changes(&self, parallelism: Parallelism) -> Vec<ByMember<TradeOutcome>> {
+        let shards = self.close.shards.iter().filter(|shard| !shard.trade_changes.is_empty());
+        let end = self.get_end();
+        parallelism.map(shards, |shard| {
+            let sides = shard.trade_changes.iter().flat_map(|change| {
+                [(change.buyer, true), (change.seller, false)].map(|(party, is_buyer)| {
+                    let reason = change.blocker.map(|blocker| convert_to_reason(blocker, is_buyer));
+                    (party, TradeOutcome::new(end, change.number, reason))
+                })
+            });
+            ByMember::new(self.batch.calls.len(), sides)
+        })
     }
 
     /// Returns, by member, the trades that its statement names whatever the close decides.
@@ -114,7 +166,11 @@ impl StatementInputs<'_> {
             .map(|(number, trade, cause)| (number, trade, cause.to_roll_reasons().map(Some)));
         for (number, trade, reasons) in earlier.chain(omitted) {
             for (party, reason) in [trade.buyer, trade.seller].into_iter().zip(reasons) {
-                lists[party.to_index()].outcomes.push((number, reason));
+                lists[party.to_index()].outcomes.push(TradeOutcome::new(
+                    self.get_end(),
+                    number,
+                    reason,
+                ));
             }
         }
         for SubmittedTrade { trade, .. } in self.cancelled {
@@ -128,7 +184,7 @@ impl StatementInputs<'_> {
     fn build_result(
         &self,
         member: MemberId,
-        listed: ListedTrades,
+        (listed, changes): (ListedTrades, &[ByMember<TradeOutcome>]),
         compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
         parallelism: Parallelism,
     ) -> Option<MemberResult> {
@@ -136,29 +192,21 @@ impl StatementInputs<'_> {
         let mut parts = vec![self.close.cash_transfers.get(member)];
         parts.extend(self.close.shards.iter().map(|shard| shard.transfers.get(member)));
         let transfers = merge_parts(&parts, |transfer| transfer.asset);
-        let changes = self.close.shards.iter().map(|shard| shard.trade_changes.get(member));
+        let changes = changes.iter().map(|shard| shard.get(member));
         let changes = Vec::from_iter(changes.inspect(|changes| prefetch_line(changes, 0)));
         outcomes.reserve_exact(changes.iter().map(|changes| changes.len()).sum());
-        for changes in changes {
-            outcomes.extend(changes.iter().map(|change| {
-                (
-                    change.number,
-                    change.blocker.map(|it| convert_to_reason(it, change.buyer == member)),
-                )
-            }));
-        }
-        parallelism.sort_by_key(&mut outcomes, |(number, _)| *number);
-        // An earlier trade that joined this batch and rolls is listed twice, once with its reason.
-        outcomes.dedup_by(|(number, reason), (kept_number, kept_reason)| {
-            if number == kept_number {
-                *kept_reason = kept_reason.or(*reason);
-            }
-            number == kept_number
-        });
+        changes.into_iter().for_each(|changes| outcomes.extend_from_slice(changes));
+        parallelism.sort_items(&mut outcomes);
 
         let (mut summary, mut retried) = (self.members[index].summary, TradeNumberSet::default());
         let mut rolled = RollReason::ALL.map(|reason| (reason, TradeNumberSet::default()));
-        for (number, reason) in outcomes {
+        let (end, mut previous_number) = (self.get_end(), None);
+        for outcome in outcomes.into_iter().rev() {
+            let (number, reason) = (outcome.get_number(end), outcome.get_reason());
+            // An earlier trade that joined this batch and rolls is listed twice, first with its reason.
+            if previous_number.replace(number) == Some(number) {
+                continue;
+            }
             let is_earlier = number.batch_id() < self.batch.batch_id;
             if is_earlier {
                 retried.push(number);

@@ -13,6 +13,11 @@ fn build_terms(seller: MemberId, quantity: u64, amount: u64) -> TradeTerms {
     TradeTerms { side: Side::Buy, counterparty: seller, instrument: BOND, quantity, amount }
 }
 
+fn add_matched_trade(market: &mut Market, trade_id: &str, buyer: MemberId, terms: TradeTerms) {
+    let trade = terms.to_trade(buyer, market.add_trade(buyer, trade_id, terms));
+    market.submit_row(trade.seller, build_row(trade_id, trade.to_terms(trade.seller)));
+}
+
 /// Applies the log of `market` to a ledger that takes `step_count` steps of preparation after each
 /// entry, and to one that takes none.
 fn assert_preparation_changes_nothing(market: &Market, step_count: usize) {
@@ -35,7 +40,7 @@ fn prepared_close_equals_a_cold_one_whatever_changes_during_funding() {
     let build_withdrawal = |asset, amount| Command::Withdraw(AssetAmount { asset, amount });
     let hold =
         |market: &mut Market, id| market.instruct(buyer, 2, build_id(id), TradeInstruction::Hold);
-    let changes: [FundingChange; 10] = [
+    let changes: [FundingChange; 12] = [
         &|_, _| {},
         &|market, _| market.deposit(seller, CASH, 7),
         &|market, _| _ = market.send(buyer, 2, build_withdrawal(CASH, 1)),
@@ -50,25 +55,35 @@ fn prepared_close_equals_a_cold_one_whatever_changes_during_funding() {
             );
             market.answer_call(buyer, batch_id, 20, Vec::new());
         },
+        &|market, batch_id| {
+            market.answer_call(
+                seller,
+                batch_id,
+                u64::MAX,
+                vec![AssetAmount { asset: BOND, amount: 1 }],
+            );
+        },
+        &|market, _| {
+            _ = market.send(seller, 2, Command::ReportFundingEnabled { is_enabled: false })
+        },
         &|market, _| _ = hold(market, "matched"),
         &|market, _| _ = hold(market, "unmatched"),
         &|market, _| market.operate(Command::SetSuspended { member: other, is_suspended: true }),
     ];
-    for change in changes {
+    for (change, has_backlog) in changes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut market = Market::new(3, AgreementMode::Matched).fund_members();
-        for (id, party, terms) in [
-            ("matched", buyer, build_terms(seller, 5, 50)),
-            ("other", other, build_terms(seller, 1, 9)),
-        ] {
-            let number = market.add_trade(party, id, terms);
-            market
-                .submit_row(seller, build_row(id, terms.to_trade(party, number).to_terms(seller)));
+        if has_backlog {
+            add_matched_trade(&mut market, "waiting", other, build_terms(buyer, 2_000_000, 1));
+            market.run_batch();
         }
+        add_matched_trade(&mut market, "matched", buyer, build_terms(seller, 5, 50));
+        add_matched_trade(&mut market, "other", other, build_terms(seller, 1, 9));
         market.add_trade(buyer, "unmatched", build_terms(other, 2, 20));
         let batch_id = market.freeze_batch();
         market.answer_calls(batch_id);
         change(&mut market, batch_id);
         market.settle_batch(batch_id);
+        market.send(seller, 3, Command::ReportFundingEnabled { is_enabled: true });
         market.run_batch();
         [1, 4].into_iter().for_each(|count| assert_preparation_changes_nothing(&market, count));
     }

@@ -1,7 +1,7 @@
 //! Drops most purchases of the members that are short of cash, in parallel.
 //!
 //! Each short member ranks its purchases as [`super::removal`] would, and plans to drop the lowest
-//! until little of its deficit remains. The shards then drop those that make no other slot short. The
+//! until little of its deficit remains. The shards then drop those that, together, make no other slot short. The
 //! others, and the choice of the last few, are left to the serial removal.
 
 use kairn_protocol::MemberId;
@@ -19,6 +19,9 @@ use crate::{
 
 /// With fewer trades of short members than this, the serial removal does all the work.
 const MIN_BULK_TRADES: i64 = 4096;
+/// With fewer planned drops, only ample sellers lose a sale here. The serial removal is then fast, and
+/// drops fewer trades for the same value.
+const MIN_LARGE_PLAN_TRADES: usize = 1 << 13;
 /// A member's plan ends when its deficit is at most this many mean amounts.
 const REMAINING_MEAN_AMOUNTS: i128 = 4;
 
@@ -27,6 +30,8 @@ struct Candidate {
     score: u64,
     amount: u64,
     id: ItemId,
+    seller: MemberId,
+    /// Whether the buyer can do without its securities.
     is_harmless: bool,
 }
 
@@ -46,19 +51,13 @@ pub(super) fn drop_harmless_purchases(
     {
         return;
     }
-    // An ample member stays covered, whatever the short members drop.
-    let deficit_sum: i128 = short_members.iter().map(|member| -slacks[member.to_index()]).sum();
-    let is_ample = iter_members(slacks.len()).zip(slacks).map(|(member, slack)| {
-        *slack >= deficit_sum.min(list_totals(member).iter().map(|totals| totals.sales).sum())
-    });
-    let is_ample: Vec<_> = is_ample.collect();
-    let ample_members = iter_members(slacks.len()).filter(|member| is_ample[member.to_index()]);
-    if ample_members.flat_map(list_totals).map(|it| it.trade_count).sum::<i64>() < MIN_BULK_TRADES {
+    let other_members = iter_members(slacks.len()).filter(|member| slacks[member.to_index()] > 0);
+    if other_members.flat_map(list_totals).map(|it| it.trade_count).sum::<i64>() < MIN_BULK_TRADES {
         return;
     }
 
-    let candidates = parallelism
-        .map(&mut *solvers, |solver| solver.list_candidates(&short_members, slacks, &is_ample));
+    let candidates =
+        parallelism.map(&mut *solvers, |solver| solver.list_candidates(&short_members, slacks));
     let plans = parallelism.map(short_members.iter().enumerate(), |(index, member)| {
         let parts = candidates
             .iter()
@@ -77,7 +76,21 @@ pub(super) fn drop_harmless_purchases(
         candidates
     });
     let mut by_shard = vec![Vec::new(); solvers.len()];
-    plans.iter().flatten().for_each(|it| by_shard[it.id.shard as usize].push(it.id));
+    // An ample seller stays covered, whatever the short members drop.
+    let deficit_sum: i128 = short_members.iter().map(|member| -slacks[member.to_index()]).sum();
+    let is_large_plan = plans.iter().map(Vec::len).sum::<usize>() >= MIN_LARGE_PLAN_TRADES;
+    let allowances = iter_members(slacks.len()).zip(slacks).map(|(member, slack)| {
+        let sales = list_totals(member).iter().map(|totals| totals.sales).sum();
+        if is_large_plan || *slack >= deficit_sum.min(sales) { *slack } else { 0 }
+    });
+    let mut allowances: Vec<_> = allowances.collect();
+    for candidate in plans.iter().flatten() {
+        let allowance = &mut allowances[candidate.seller.to_index()];
+        if *allowance >= candidate.amount.into() {
+            *allowance -= i128::from(candidate.amount);
+            by_shard[candidate.id.shard as usize].push(candidate.id);
+        }
+    }
     parallelism.map(solvers.iter_mut().zip(by_shard), |(solver, mut ids)| {
         ids.sort_unstable();
         ids.iter().for_each(|id| solver.prefetch_item(*id));
@@ -97,7 +110,6 @@ impl Solver<'_, '_> {
         &mut self,
         buyers: &[MemberId],
         slacks: &[i128],
-        is_ample: &[bool],
     ) -> (Vec<Candidate>, Vec<usize>) {
         self.shards[0].group_loaded_purchases();
         let (shard, mut candidates, mut starts) = (&self.shards[0], Vec::new(), vec![0]);
@@ -121,8 +133,9 @@ impl Solver<'_, '_> {
                     score: compute_score(cost, self.context.get_weight(item), item.amount),
                     amount: item.amount,
                     id,
-                    is_harmless: is_ample[item.seller.to_index()]
-                        && self.get_slack(get_credit_slots(id, item)[1]) >= item.quantity.into(),
+                    seller: item.seller,
+                    is_harmless: self.get_slack(get_credit_slots(id, item)[1])
+                        >= item.quantity.into(),
                 });
             }
             starts.push(candidates.len());

@@ -90,7 +90,8 @@ pub(super) fn select_trades(
         bulk_removal::drop_harmless_purchases(&mut solvers, &old_slacks, parallelism);
     }
     let slacks = sum_cash_slacks(context, &solvers);
-    let results = parallelism.map(solvers, Solver::into_result);
+    let has_cash_shortfall = !is_gridlock && slacks.iter().any(|slack| *slack < 0);
+    let results = parallelism.map(solvers, |solver| solver.into_result(has_cash_shortfall));
     let mut solver = join_shards(context, shards, slacks, &results);
     let is_covered = !is_gridlock && solver.remove_shortfalls();
     let sweep_cursor = solver.load_sweep();
@@ -156,8 +157,12 @@ impl Solver<'_, '_> {
         self.complete_selection();
     }
 
-    fn into_result(mut self) -> ShardResult {
+    fn into_result(mut self, has_cash_shortfall: bool) -> ShardResult {
         self.shards[0].group_loaded_purchases();
+        if has_cash_shortfall {
+            // The serial step would otherwise build this index of every shard.
+            self.shards[0].frozen.get_purchases_by_member();
+        }
         let mut blocked_items = std::mem::take(&mut self.blocked_items);
         blocked_items.retain(|id| matches!(self.get_state(*id), State::Blocked(_)));
         let cash_blocked =

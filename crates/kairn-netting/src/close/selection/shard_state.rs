@@ -14,7 +14,7 @@ use crate::{
         Backlog, Blocker, FrozenBatch, InvalidDecision, Net,
         backlog::{BacklogShard, UNBLOCKED},
         decision::ShardDecision,
-        frozen::{FrozenShard, Item, SlotKey},
+        frozen::{FrozenShard, Item, SlotKey, UNKNOWN_COVER},
         record::get_instrument,
         result::check_net,
     },
@@ -115,7 +115,14 @@ impl<'a> ShardState<'a> {
         };
         for slot in seller_slots.clone() {
             let (member, instrument) = get_position(slot);
-            slots[slot].cover = get_capped_cover(cover, member, instrument);
+            slots[slot].cover = match frozen.covers.get(slot) {
+                Some(&cover)
+                    if cover != UNKNOWN_COVER && !batch.has_outdated_covers[member.to_index()] =>
+                {
+                    cover
+                }
+                _ => get_capped_cover(cover, member, instrument),
+            };
         }
         let mut slots_at_risk = Vec::new();
         for slot in seller_slots {
@@ -242,7 +249,7 @@ impl<'a> ShardState<'a> {
     #[inline]
     pub fn iter_purchases(&self, buyer: MemberId) -> impl Iterator<Item = u32> + Clone + use<'_> {
         let loaded = self.loaded_purchases.as_ref().map_or(&[][..], |it| it.get(buyer.to_index()));
-        self.frozen.purchases_by_member.get(buyer.to_index()).iter().chain(loaded).copied()
+        self.frozen.get_purchases_by_member().get(buyer.to_index()).iter().chain(loaded).copied()
     }
 
     /// Returns each loaded item that settles or has another blocker, with its old and its new blocker.

@@ -59,6 +59,7 @@ impl Book {
     }
 
     fn note_change(&mut self, member: MemberId, asset: Option<AssetId>) {
+        self.note_funding_cover_change(member, asset);
         match (self.closed.as_mut().and_then(|closed| closed.unapplied.as_mut()), asset) {
             (Some(unapplied), _) => unapplied.cover_changes.push((member, asset)),
             (None, Some(asset)) => self.backlog.note_cover_change(member, asset),
@@ -88,7 +89,7 @@ impl Book {
             self.closed.take().expect("a batch has closed");
         let has_records = |number: &TradeNumber| self.records.get(*number).is_some();
         let changed = parallelism.map(&close.shards, |shard| {
-            let settled = shard.all_changes.iter().filter(|change| change.blocker.is_none());
+            let settled = shard.trade_changes.iter().filter(|change| change.blocker.is_none());
             Vec::from_iter(settled.map(|change| change.number).filter(has_records))
         });
         let recent =

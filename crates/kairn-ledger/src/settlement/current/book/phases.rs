@@ -7,7 +7,7 @@ use kairn_netting::{
         compute_cash_calls,
     },
 };
-use kairn_protocol::{BatchId, MemberId, TradeNumber, prefetch_line};
+use kairn_protocol::{AssetId, BatchId, MemberId, TradeNumber, prefetch_line};
 
 use super::{BatchTrades, Book};
 use crate::{
@@ -49,6 +49,18 @@ impl Book {
     /// Returns the oldest frozen batch.
     pub fn get_funding_batch(&self) -> &(BatchTrades, FrozenBatch) {
         self.frozen.front().expect("a batch is funding")
+    }
+
+    /// See [`FrozenBatch::cache_covers`]. The previous batch must have settled.
+    pub fn cache_covers(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
+        self.frozen.front_mut().expect("a batch is funding").1.cache_covers(cover, parallelism);
+    }
+
+    /// Reports a cover that may differ from that of [`Self::cache_covers`]. `None` stands for all assets.
+    pub fn note_funding_cover_change(&mut self, member: MemberId, asset: Option<AssetId>) {
+        if let Some((_, batch)) = self.frozen.front_mut() {
+            batch.note_cover_change(member, asset);
+        }
     }
 
     /// See [`close_covered_batch`]. The previous batch must have settled.
