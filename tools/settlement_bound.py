@@ -1,7 +1,9 @@
 """Computes the most value that any subset of a batch's trades can settle, with HiGHS.
 
 By default it solves the linear relaxation, in which a trade may settle in part. That is an upper
-bound. With --exact it solves the integer problem, which is practical for small batches only.
+bound. With --exact it solves the integer problem, which is practical for small batches only. With
+--integer-bound it does so until the timeout, and prints the upper bound that it has proved. In a
+sparse batch, that is far below the linear one.
 
 Each problem is a directory with two CSV files of non-negative integers, as written by
 `cargo run --release -p kairn-netting --example evaluate -- share --export-directory DIR`:
@@ -115,9 +117,17 @@ def build_model(trades: list[Trade], covers: dict[Account, int]) -> highspy.High
 
 
 def compute_bound(
-    trades: list[Trade], covers: dict[Account, int], *, is_exact: bool, timeout_s: float
+    trades: list[Trade],
+    covers: dict[Account, int],
+    *,
+    is_exact: bool,
+    timeout_s: float,
+    is_timeout_allowed: bool = False,
 ) -> float:
-    """Returns the greatest percentage of the value of `trades` that can settle within `covers`."""
+    """Returns the greatest percentage of the value of `trades` that can settle within `covers`.
+
+    If `is_timeout_allowed`, an exact search that reaches `timeout_s` returns its upper bound.
+    """
     eligible = [trade for trade in trades if trade.is_eligible]
     if not eligible:
         return 0.0
@@ -137,11 +147,15 @@ def compute_bound(
     solver.passModel(model)
     solver.run()
     status = solver.getModelStatus()
-    if status != highspy.HighsModelStatus.kOptimal:
+    if status == highspy.HighsModelStatus.kOptimal:
+        value = solver.getObjectiveValue()
+    elif is_exact and is_timeout_allowed and status == highspy.HighsModelStatus.kTimeLimit:
+        value = min(solver.getInfo().mip_dual_bound, len(eligible))
+    else:
         raise BoundError(f"HiGHS stopped with status: {solver.modelStatusToString(status)}")
     mean_amount = sum(trade.amount for trade in eligible) / len(eligible)
     total_amount = sum(trade.amount for trade in trades)
-    return float(100 * solver.getObjectiveValue() * mean_amount / total_amount)
+    return float(100 * value * mean_amount / total_amount)
 
 
 def main(arguments: list[str]) -> int:
@@ -150,7 +164,11 @@ def main(arguments: list[str]) -> int:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("directories", nargs="+", type=Path, metavar="DIRECTORY")
-    parser.add_argument("--exact", action="store_true", help="settle whole trades only")
+    modes = parser.add_mutually_exclusive_group()
+    modes.add_argument("--exact", action="store_true", help="settle whole trades only")
+    modes.add_argument(
+        "--integer-bound", action="store_true", help="like --exact, until the timeout"
+    )
     parser.add_argument("--timeout-s", type=float, default=1800.0, help="per problem (1800)")
     options = parser.parse_args(arguments)
     print("problem,optimum_value" if options.exact else "problem,bound_value")
@@ -159,7 +177,11 @@ def main(arguments: list[str]) -> int:
         try:
             trades, covers = read_problem(directory)
             bound = compute_bound(
-                trades, covers, is_exact=options.exact, timeout_s=options.timeout_s
+                trades,
+                covers,
+                is_exact=options.exact or options.integer_bound,
+                timeout_s=options.timeout_s,
+                is_timeout_allowed=options.integer_bound,
             )
             print(f"{directory.name},{bound:.2f}", flush=True)
         except (BoundError, OSError, csv.Error) as error:

@@ -50,8 +50,9 @@ def test_only_the_relaxation_settles_part_of_a_trade(
     write_problem(tmp_path, "0,1,1,10,100,1")
     assert main([str(tmp_path)]) == 0
     assert capsys.readouterr().out.endswith(",40.00\n")
-    assert main(["--exact", str(tmp_path)]) == 0
-    assert capsys.readouterr().out.endswith(",0.00\n")
+    for option in ["--exact", "--integer-bound"]:
+        assert main([option, str(tmp_path)]) == 0
+        assert capsys.readouterr().out.endswith(",0.00\n")
 
 
 @pytest.mark.parametrize("trade_row", ["0,1,1,ten,100,1", "0,1,1", "0,0,1,10,100,1"])
