@@ -59,21 +59,21 @@ backlog.find_trade(number);  backlog.withdraw(number) -> Option<EligibleTrade>; 
 backlog.note_cover_change(member, instrument);               // a deposit, a withdrawal, or a cap that differs from the last close's
 backlog.note_member_change(member);                          // all its instruments: it starts or stops answering
 let funding = Funding { cover, is_authorised, is_readmission_enabled };
-let prepared = close_batch(&batch, &backlog, &expected_funding, None, parallelism, on_step);   // optional, during funding
-let close = close_batch(&batch, &backlog, &funding, Some(&prepared), parallelism, on_step);    // at CloseFunding
-let close = adopt_decision(&batch, &backlog, &funding, decision, parallelism)?;                // or this, on a replica that is behind
+let prepared = close_covered_batch(&batch, &backlog, balances, parallelism);                   // optional, during funding; or:
+batch.cache_covers(balances, parallelism);  batch.note_cover_change(member, asset);
+backlog.move_recovered_trades(&mut batch, &funding, parallelism);                              // at CloseFunding, and then:
+let close = close_batch(&batch, &backlog, &funding, prepared.as_ref(), parallelism, on_step);
+let close = adopt_decision(&batch, &backlog, cover, decision, parallelism)?;                   // or this; no replica uses it yet
 close.cash_transfers; close.shards[shard].{transfers, trade_changes, is_reused}; close.summaries; close.counts; close.iter_settled(..);
 close.decision;                                              // with the exclusions; the signed digest must cover its encoding
 backlog.apply(&batch, &close, parallelism);                  // after the signature, before the next of these calls
-
-explain_rolls(&member_funding, trades) -> Explanation        // pure; for the member's node, queries and the projection
 ```
 
 - Changes of cash, and the effect of a close's own transfers and draws on standing caps, need no note.
 - Every close tries the whole backlog as the previous close left it. A batch no longer "carries" the backlog or not, so N+1 may freeze at any time. It closes after N has settled.
 - A released trade, a split's child and a reinstated member's trade are added to the collecting batch with their old age. If a trade was withdrawn from a frozen batch, it never returns to that batch.
 - The library forgets a withdrawn trade. The ledger keeps it, with the age that `withdraw` returns.
-- A prepared close is the same function on guessed inputs. It is used only where its nets equal the final ones, so it cannot change a result.
+- `close_batch` uses the transfers of a prepared close only where its nets equal the final ones, so it cannot change a result.
 
 ### State to snapshot
 
@@ -81,7 +81,7 @@ explain_rolls(&member_funding, trades) -> Explanation        // pure; for the me
 |---|---|
 | A collector | Its trades (`iter`). Restore by adding them. A collector for a later date is best stored as the ledger's own append-only segments. |
 | A frozen batch | Its trades, and which were withdrawn. Restore by collecting, freezing and withdrawing them. |
-| The backlog | `snapshot()` is cheap and shares memory. It has pages of up to 1,024 trades of 32 bytes, each named by (shard, index, version), and a header with 2 bits a trade, the noted positions, the members that stayed out and the sweep's cursors. A page changes only when new trades are written to it, which needs a quarter of it to be free, unless it is a shard's last. Settling, withdrawing or reblocking a trade changes only the header. |
+| The backlog | `snapshot()` is cheap and shares memory. It has pages of up to 1,024 trades of 32 bytes, each named by (shard, index, version), and a header with 2 bits a trade, the noted positions, the outage of each member that stays out and the sweep's cursors. A page changes only when new trades are written to it, which needs a quarter of it to be free, unless it is a shard's last. Settling, withdrawing or reblocking a trade changes only the header. |
 
 Queues, edges, totals and the caches of exclusion are rebuilt by `restore`. No budget counts anything that depends on their layout.
 
@@ -107,7 +107,7 @@ whole batch by member. The digest is `H(header, [(shard, H(part))])`.
 Without repeating the search: the transfers are the net of the settled trades, with at most k - 1 for k positions; every debit is covered; exclusion, from its definition;
 and rules 1, 3, 4 and 5. For rule 2 it checks that each blocker's slack is less than the debit, which needs only the least debit of each position that changed.
 
-## Measurements
+## Measurements of the first version
 
 `cargo run --release -p kairn-netting --example evaluate -- batches --workload market --seed 301 [--legacy]`, without LTO, with the allocator options of `kairn` in `_RJEM_MALLOC_CONF`.
 Seeds 1 and 2 were used for tuning. A close includes a stand-in for the statements, which reads the balances, encodes and hashes. Every trade is eligible at its first submission, and none is held.
@@ -204,4 +204,96 @@ The gains of prefetching were within the noise of the machine.
 - Exclusion reads every position at risk of a member that survives the first round. That follows the backlog, not the changes, if many such positions stay covered.
 - `note_member_change`, and a waiting trade between two survivors, cost one pass over the summaries of all positions with waiting sales.
 - A shortfall counts no receipt of a waiting trade, so it is an upper bound.
-- No test reaches the work limit of completion (`Work::is_unfinished`).
+
+## The independent check
+
+An engineer who wrote none of the close read it behind each promise: purity, cover, rules 1 to 5, overflow, and the notes of changed covers. That found no wrong result and no dependence on a cache. It found these:
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A queue knew each debit only to 0.2%. Trades of one unit more than the slack were read by every scan of every close, so one member could keep all closes at their work limit. | 3,000 such trades and a chain of 6,000 took 12.8 million visits, and the close was unfinished. | Entries have the exact debit. The case takes under 240,000. With the next row's counts, a waiting trade of `market` takes 95 bytes instead of 75. |
+| A scan skipped loaded trades only at the head of its queue. Behind one unpayable trade, a chain of n links read n²/2 trades. | The same test | A scan resumes from a point for its limit. A chain whose slack rises at each link is still quadratic, and is the test of the work limit. |
+| A scan of deliveries passed over the summaries of all chunks without counting them, so the work limit did not bound its time. | By reading; no test | It counts one visit for 4,096 sales of the position. |
+| Rebuilding a close from a decision panicked on a credit above 2^63, before it found the uncovered debit. Nothing called it yet, but preparing a close does. | By reading; a test covers the fix | It returns an error. |
+
+The report now has `is_unfinished`, which the auditor reads and counts. The auditor also checks rules 4 and 5. The report counts the edges and legs of the frozen trades. Legs are counted during funding, or after the signature.
+Counting those of waiting trades would need a table of pairs for each instrument, for a figure that only result files show, and those count it themselves.
+
+After all changes, 3,000 seeds of the close's properties and 700 histories of the audit passed.
+
+## The second version
+
+The host was shared, with a load average of 60 to 210 on 32 cores. The runs had their own cores, but not their own cache or memory, and equal work varied by a factor of two. Tuning used seed 1.
+`ledger_cost --rules 6 --no-books` drives the whole ledger, with each cash cap at the worst case, as in `bench`. `evaluate batches` drives the library, with ample caps.
+
+### Where the time goes
+
+`ledger_cost --workload market`, 400,000 trades a batch, 2 cores, in ms. The steps of the close are from one profiled batch under load. The limits are those of [rules-6-cost.md](rules-6-cost.md).
+
+| Phase | On the path to finality | Median of batches 6 to 12, seeds 602, 603, 601 | Limit |
+|---|---|--:|--:|
+| `Freeze` | yes | 19, 19, 51 | 3 |
+| Preparation | while members answer | 11, 11, 18 | |
+| `CloseFunding` to the result | yes | **65, 65, 95** | 4 |
+| - cover and exclusion 10%, securities 25%, cash 30% (half of it serial), transfers 12%, statements 23% | | | |
+| After the signature | yes | 4, 4, 8 | 2 |
+| After `Settle`, with `Backlog::apply` | no | 31, 32, 50 | 1 |
+
+| Case | Before | After | Target |
+|---|--:|--:|--:|
+| `market`, as above; each pair ran side by side. *Before* has the first three options below. | 105, 100, 172 | 65, 65, 95 | 100 |
+| `peak`, without and with preparation | 32 to 85 | 1 to 2 | |
+| The end of an outage of 60 batches, 7.1 million trades: `evaluate`, 3 cores, side by side, seeds 601 to 603 | 5,017; 4,465; 4,662 | 1,490; 1,277; 1,421 | |
+| - its `Backlog::apply`, which then preceded `Settle` | 1,444; 1,277; 1,388 | 82; 73; 79 | |
+| The same in the ledger, on 4 cores, without the members' verification | not run | 1,559; 3,354; 1,657 | 2,000 to finality |
+| `gridlock`, batches 6 to 10, 2 cores, medians | | 358, 398, 317 (at most 498) | 500 |
+| `market` at 1,000,000/s, 6 cores, one run of three batches: `Freeze`; the close; after the signature | | 795, 871, 299; 953, 814, 361; 199, 290, 43 | |
+
+In the run that took 3,354 ms, all other phases also took twice their usual time.
+
+### What each option gained
+
+| Option | Gain by itself |
+|---|---|
+| **Netting the trades of an outage again** (`backlog/recovery.rs`), instead of loading each through its queues | The outage's close fell from 12.0 s to 2.3 s, in runs at different loads, and its `apply` from 4.6 s to 0.09 s. The settled value was equal to five digits. |
+| **Closing a covered batch during funding,** with its statements | The row `peak`. A deposit or a new hold rebuilds only the statements that it concerns. |
+| **Applying the backlog after `Settle`,** and summing the final totals by submitter in parallel | Work after the signature fell from 30 ms, as measured in rules-6-cost.md, to 4. An instruction that names a waiting trade, or a `Freeze`, forces it earlier. |
+| **Dropping purchases in parallel up to each seller's slack** | With caps at the worst case no seller was ample, so the whole removal was serial. In the profile, the cash step fell from about 72 ms to 24, and visits from 460,000 to 280,000. |
+| Reading the sellers' balances during funding | The cover step fell from about 14 ms to 5. |
+| Building the indexes of purchases during funding | 1 to 2 ms of `Freeze`, which is within the noise |
+| Sorting only the age at which a buyer's cover ends, for overdue trades | In the outage's close, the step of securities fell from 800 ms to 230, together with the stable sorts of sorted input. Most of it was the page faults of one 100 MB list. |
+| 8 bytes for each trade of a statement, and no sort by shard | Not separated from the noise. It halves 450 MB of new memory in the outage's close. |
+
+### What failed
+
+- **Preparing the whole close of `market`** was not built. Its result depends on every cash cap and deposit. The caps are known only with the last answer, two commits before the close, and a deposit arrives every 100 ms.
+  A wrong guess would occupy the thread that must start the real close.
+- **Moving all waiting trades of a member that returns** was the first design. With 10 million waiting, an outage of one batch would have netted 3 million again, and a member could repeat that. Only the outage's own trades move.
+- **Using each seller's slack for every plan** lowered the count of "dealer has no cash" by 0.09 to 0.27 points, at the same value. The likely cause is that the serial removal samples when its deficit is small, and so picks smaller trades.
+  Plans below 8,192 drops keep the old test.
+- **A last exchange of a blocked delivery for cheaper ones,** accepted only if it is covered and gains, added 0.005 points to `fails-tight` and 0.02 to `dealer-out-tight`, for 9 to 30 ms on one thread. It was not kept.
+- **Rounding sparse gridlocks better.** On batches of 40,000 trades (67.68%) and of 4,000 (22.44%), none of these gained over 0.05 and 0.3 points: windows that shrink by 2 or 1.5, or go on to smaller trades; four times the retries or the window;
+  more passes over impossible trades; more exchanges; and rounding each fractional trade by its parties' smaller purchases.
+
+### Settled shares
+
+`docs/settlement.md` has the table. On the new seeds 401 to 406, rules 6 less rules 5 is +0.004 points on average in both `fails-tight` (-0.006 to +0.011) and `dealer-out-tight` (-0.088 to +0.043). That is a tie, and single seeds are below.
+
+Most of the gap of sparse batches is the linear bound's. HiGHS proved these bounds on whole trades in 100 s each (seeds 101 to 103):
+
+| Trades | Linear bound | Bound on whole trades | Settled |
+|--:|--:|--:|--:|
+| 40,000 | 72.68; 73.93; 73.02 | 71.10; 71.92; 70.92 | 70.79; 71.45; 70.75 |
+| 4,000 | 50.42; 57.07; 55.59 | 43.02; 49.36; 49.57 | 28.11; 32.15; 30.07 |
+
+So no method is within 2 points of the linear bound on two of the first three, and this one is within 0.5 of the optimum. With 4,000 trades, the true gap is unknown, and at most 20 points.
+
+**The longest wait** of a payable trade, over 360 batches of 400,000 trades (seed 501), was 3 batches on `gridlock` and 61 on `market`. No close was unfinished.
+
+### What stands in the way
+
+- **The close of `market` is 15 times its limit, and its profile is flat.** No function has a tenth of it. The largest part is encoding the statements. Less needs another form of statement, in parts by shard.
+- **`Freeze` nets and sorts the whole batch.** Netting while trades are collected would take about half of it off the path. It was not built.
+- **The end of an outage is mostly the first touch of new memory:** 36 to 41% of the samples before the last two options, and more when the kernel must compact memory for huge pages. The pages of the store are not freed, because 7% of their trades stay.
+- **`gridlock` slows as its backlog grows.** On one loaded thread, a close took 0.44 s in batch 6, 0.72 s in batch 60 and 0.91 s in batch 180, when it loaded 328,000 trades. So it is unlikely to keep 500 ms on 2 cores after a few minutes.
+- **Funding does not close early when standing caps cover the batch,** as it did under rules 5. A member that never answers costs one timeout, and is then absent.

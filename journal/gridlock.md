@@ -108,6 +108,6 @@ points with no cash, at most 0.2 with cash of 0.001%, and nothing with 0.01%.
 ## Limits
 
 - Sparse batches round badly, and the linear bound may be far above their optimum. With the study's generator, the gap is 1.2 for 40,000 trades of 320 members, or 3.1 with
-  short securities. It is 6 for 40,000 trades of 2,000 members, and 13 for 4,000 trades of 320. The prototype's are 1.2, 2.5, 49 and 45.
+  short securities. It is 6 for 40,000 trades of 2,000 members, and 13 for 4,000 trades of 320. The prototype's are 1.2, 2.5, 49 and 45. [close.md](close.md#settled-shares) has bounds on whole trades.
 - A search that finds nothing may use its whole budget, which is about 2 s for 400,000 trades (extrapolated from 1.2 s at a lower limit).
 - It does little where only securities are short. For "dealer authorises nothing, tight" on seed 102 it settles 66.16%, against 66.20% under rules 5.

@@ -89,8 +89,6 @@ Wrong guesses:
 ## What stands in the way
 
 - **Netting is two thirds of the close of `market`.** In `gridlock`, the cash step (60-90 ms) and the flow (190-210 ms) use little more than one core, so the 500 ms have almost no margin.
-- **No close is prepared during funding.** The ledger passes none to `close_batch`, and a statement is one encoding with one digest, so it cannot be amended by shard.
-- **30 ms follow the signature** on the thread that must then apply `Settle`. A commit takes less, so they add to finality. `Backlog::apply` could follow the events of `Settle`.
+- [close.md](close.md#the-second-version) has the later changes: preparation during funding, less work after the signature, and the count of legs.
 - **A trusted trade costs 0.9 µs before the close, against 0.6 µs under rules 5.** The cause is not profiled.
 - **`Admission` and `Settlement` are one thread each.** At 0.6 µs a trade, `Admission` ends near 1.6 million trades/s, before its index. In `Settlement`, the hashes of each member's trades and the collector's cash edges lead the profile.
-- **The ledger counts no legs under rules 6, and no edges of waiting trades.** The result files count both from the trades. `--batches-only` has only the ledger's counts.

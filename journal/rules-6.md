@@ -213,10 +213,10 @@ These remain:
 - A deferral is recorded again with each row that it defers. A node that resends deferred rows while later groups for that counterparty are unread is deferred for ever, so the outbox must read those first.
 - A row with an invalid id and a date outside the window gets `InvalidTradeId`. Rules 5 test the date first.
 
-**The audit** recomputes the streams' order, each row's result, matches, instruction records, caps, eligibility, calls and statements. Of the close it checks every round of exclusion, rules 1 to 3, each blocker, and the number of transfers.
+**The audit** recomputes the streams' order, each row's result, matches, instruction records, caps, eligibility, calls and statements. Of the close it checks every round of exclusion, its five rules, each blocker, and the number of transfers.
 
-- It does not check rules 4 and 5 of the close, a deferral's cause, or `backlog_digest`, which hashes the close's private decision.
-- No report says that a close was unfinished. The auditor skips rule 2 if the reported visits reach the least limit of completion, 2^22 and 16 for each new trade. That constant is in both crates.
+- It does not check a deferral's cause, or `backlog_digest`, which hashes the close's private decision.
+- It skips rules 2 and 4 if the report says that the close was unfinished, and counts those closes.
 - A parked trade costs a batch nothing, and a waiting one is read only when it changes. But each batch reads the least debit of every blocking position, and the netted legs of each member that the first round did not exclude.
   Reading only the positions whose cover changed would repeat the ledger's notes of changes, and a missing note is the defect that this check must find.
 - The audit's speed under rules 6 has not been measured.
