@@ -5,11 +5,11 @@ use std::sync::{Arc, atomic::AtomicBool};
 use kairn_consensus::Consensus;
 use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
-use kairn_ledger::{Admission, Directory, FinalTotals, Settlement, SettlementOptions};
+use kairn_ledger::{Admission, Directory, FinalTotals, Proposal, Settlement, SettlementOptions};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
-    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, Rules, SecretKey,
-    TradeDate,
+    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, ReplicaKey, Rules,
+    SecretKey, TradeDate,
 };
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
@@ -65,7 +65,9 @@ pub(crate) struct Node {
 
     pub admission_progress: watch::Sender<AdmissionProgress>,
     pub settlement_progress: watch::Sender<SettlementProgress>,
-    /// See [`Settlement::get_final_totals`]. `Admission` waits for them at each `Settle`.
+    /// The last closed batch's result and signers. `settlement` stays locked for a while after it has both.
+    pub last_result: Mutex<Option<(Arc<Proposal>, Vec<ReplicaKey>)>>,
+    /// Those of the last closed batch; see [`Admission::get_late_batch`].
     pub final_totals: watch::Sender<Option<Arc<FinalTotals>>>,
     /// Changes only when a batch changes phase.
     pub pipeline: watch::Sender<PipelineView>,

@@ -226,6 +226,7 @@ pub(crate) async fn run_replica_with_console(
         attestations: Default::default(),
         intake: Default::default(),
         proposals: Default::default(),
+        last_result: Mutex::default(),
         final_totals: Default::default(),
         early_preparation,
         broadcast,

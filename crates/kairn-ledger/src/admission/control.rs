@@ -287,8 +287,9 @@ impl Admission {
         }))
     }
 
-    /// From rules 6: returns the batch whose [`FinalTotals`] `entry` needs before it is applied. The
-    /// caller gets them from [`crate::Settlement::get_final_totals`], once that stage has closed the batch.
+    /// From rules 6: returns the batch whose [`FinalTotals`] `entry` subtracts. The caller gets them from
+    /// [`crate::Settlement::get_final_totals`], once that stage has closed the batch, or else follows
+    /// [`Self::get_late_batch`].
     pub fn find_awaited_close(&self, entry: &PreparedEntry) -> Option<BatchId> {
         let (PreparedBody::Settle(settle, _), Some(_)) = (&entry.body, &self.intake) else {
             return None;
@@ -353,10 +354,10 @@ impl Admission {
         self.pipeline.state.last_settled = batch_id;
         self.pipeline.chain = chain.clone();
         if let Some(intake) = &mut self.intake {
-            let totals = final_totals.filter(|totals| totals.batch_id == batch_id);
-            intake
-                .agreements
-                .subtract_final_trades(totals.expect("the caller sets the awaited totals"));
+            match final_totals.filter(|totals| totals.batch_id == batch_id) {
+                Some(totals) => intake.agreements.subtract_final_trades(totals),
+                None => intake.agreements.expect_late_totals(batch_id),
+            }
         }
         let lists_changes = self.lists_backlog_changes(batch_id);
         let counts_pairs = certificate.result.rules().has(Capability::PairQuota);

@@ -4,6 +4,7 @@ mod commands;
 mod control;
 mod entry_index;
 mod intake;
+mod late_totals;
 mod legacy;
 mod member_streams;
 mod nodes;
@@ -120,6 +121,7 @@ impl Admission {
         matches: &[Option<TradeRecord>],
         find_records: impl FnOnce(&[(TradeDate, TradeKey)]) -> Result<Vec<Option<TradeRecord>>, E>,
     ) -> Result<AdmissionOutput, E> {
+        assert!(!self.needs_late_totals(&prepared), "entry {log_index} needs the final totals");
         let mut replies = Vec::new();
         let mut index = EntryIndex::new(log_index, prepared.lookups, matches);
         let body = match prepared.body {

@@ -151,13 +151,11 @@ async fn certify_batches(
 ) -> Result<(), ReplicaError> {
     loop {
         wait_until(&node.pipeline, |view| view.last_computed > view.pipeline.last_settled).await;
-        let (proposal, signers) = node
-            .run_blocking(|node| {
-                let settlement = node.settlement.lock();
-                (settlement.proposal().cloned(), settlement.chain().signers.clone())
-            })
-            .await;
-        let Some(proposal) = proposal else { continue };
+        let Some((proposal, signers)) = node.last_result.lock().clone() else {
+            // A snapshot has replaced the result, and `Admission` has yet to publish that.
+            tokio::time::sleep(LAG_POLL_INTERVAL).await;
+            continue;
+        };
         let batch_id = proposal.result.batch_id;
         let gather = async {
             let attestations =

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
-use kairn_ledger::{Admission, AdmittedEntry, FinalTotals, PreparedEntry};
-use kairn_protocol::{BatchId, Capability, HistoryEpochId, LogIndex, MemberId, Principal};
+use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
+use kairn_protocol::{Capability, HistoryEpochId, LogIndex, MemberId, Principal};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{Prepared, prepare_committed, settlement::Admitted};
 use crate::{
     ReplicaError,
-    node::Node,
+    node::{Node, wait_until},
     peer::check_settled_digest,
     relay::deliver_replies,
     snapshot::{self, AdmissionSnapshot, LedgerState},
@@ -112,16 +112,13 @@ impl AdmissionStage {
         node.early_preparation.drop_entries(index);
         self.applied_term = Some(point.get_term());
         self.commit_epoch.get_or_insert_with(|| node.consensus.get_vote_epoch());
-        let Some((mut entry, lookup)) = entry else {
+        let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
             let _ = self.settlement.send(Admitted::Blank { index }).await;
             return Ok(());
         };
-        let awaited_batch = node.admission.lock().find_awaited_close(&entry);
-        if let Some(batch_id) = awaited_batch {
-            entry.set_final_totals(wait_for_final_totals(node, batch_id).await);
-        }
+        apply_late_totals(node, &entry).await;
         let cost_trades = (entry.lookups().len() + ENTRY_COST_TRADES).min(BACKLOG_TRADES_PER_CORE);
         let permit = self
             .backlog
@@ -211,12 +208,17 @@ impl AdmissionStage {
     }
 }
 
-/// A majority has closed the batch before its `Settle` is proposed, so only a slower replica waits long.
-async fn wait_for_final_totals(node: &Node, batch_id: BatchId) -> Arc<FinalTotals> {
-    let mut receiver = node.final_totals.subscribe();
-    let totals =
-        receiver.wait_for(|it| it.as_ref().is_some_and(|it| it.batch_id() == batch_id)).await;
-    totals.expect("the node has the sender").clone().expect("the totals are present")
+/// Applies the last settled batch's totals once `Settlement` has them, and waits only if `entry` needs them.
+async fn apply_late_totals(node: &Node, entry: &PreparedEntry) {
+    let Some(batch_id) = node.admission.lock().get_late_batch() else { return };
+    if node.admission.lock().needs_late_totals(entry) {
+        wait_until(&node.final_totals, |it| {
+            it.as_ref().is_some_and(|it| it.batch_id() == batch_id)
+        })
+        .await;
+    }
+    let totals = node.final_totals.borrow().clone();
+    totals.inspect(|totals| node.admission.lock().apply_late_totals(totals));
 }
 
 /// Streams become ordered at a `Freeze`, for all members at once.

@@ -125,11 +125,15 @@ impl SettlementStage {
         &mut self,
         index: LogIndex,
         entry: AdmittedEntry,
-        snapshot: Option<Box<AdmissionSnapshot>>,
+        mut snapshot: Option<Box<AdmissionSnapshot>>,
     ) -> Result<(), ReplicaError> {
         let node = &self.node;
         let mut settlement = node.settlement.lock();
         settlement.set_options(node.get_settlement_options());
+        if let (Some(snapshot), Some(totals)) = (&mut snapshot, settlement.get_final_totals()) {
+            snapshot.admission.apply_late_totals(&totals);
+        }
+        let signers = settlement.get_funding_batch().map(|_| settlement.chain().signers.clone());
         let (start, times) = (Instant::now(), RefCell::new(EntryTimes::default()));
         let mut current_step = None::<(Step, Instant)>;
         let mut time_step = |next_step: Option<Step>| match std::mem::replace(
@@ -149,6 +153,9 @@ impl SettlementStage {
             if let Some(progress) = output.progress {
                 if let Progress::Settled { report, .. } = &progress {
                     self.history.seal(report.certificate.result.batch_id, index)?;
+                }
+                if let (Progress::FundingClosed(proposal), Some(signers)) = (&progress, signers) {
+                    *node.last_result.lock() = Some((proposal.clone(), signers));
                 }
                 record_progress(node, progress, start, times.take());
             }
@@ -238,6 +245,9 @@ fn publish_calls(node: &Node, batch_id: BatchId) {
 /// Publishes a state that came from a snapshot, in which one batch may be frozen.
 fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.batches.clear();
+    // They may be of a history that the snapshot replaces.
+    *node.last_result.lock() = None;
+    node.final_totals.send_replace(None);
     node.timelines.clear_records();
     let batch_id = settlement.chain().batch_id.next();
     if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
@@ -249,7 +259,9 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 }
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
-    node.final_totals.send_replace(settlement.get_final_totals());
+    if let Some(totals) = settlement.get_final_totals() {
+        node.final_totals.send_replace(Some(totals));
+    }
     let is_ready = settlement.is_funding_ready();
     node.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {

@@ -338,3 +338,28 @@ async fn leader_keeps_leading_through_a_close_of_half_a_minute() {
     let status = fixture.wait_for_status(leader, |it| it.pipeline.last_settled > batch_id).await;
     assert_eq!(status.term, term);
 }
+
+/// The slow replica passes the `Settle` before its own close has ended, and so without the batch's totals.
+#[tokio::test(start_paused = true)]
+async fn replica_with_a_slow_close_acknowledges_until_a_limit_depends_on_that_close() {
+    let mut fixture = Fixture::start().await;
+    let agreement = Agreement { submitter: MemberId(0), limit: AgreementLimit::Value(2 * PRICE) };
+    fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    let follower = fixture.find_follower().await;
+    let delay_ms = install_settlement_delay(&mut fixture, &[follower]).await;
+    let leader = fixture.find_leader().await;
+    let last_settled = fixture.get_status(leader).await.unwrap().pipeline.last_settled;
+    fixture.wait_for_batch(leader, last_settled.next()).await;
+    // The first trade's batch freezes and settles during one pause.
+    let batch_id = fixture.purchase("first").await.batch_id();
+    sleep_ms(100).await;
+    delay_ms.store(3_000, Relaxed);
+    fixture.wait_for_batch(leader, batch_id).await;
+    delay_ms.store(0, Relaxed);
+    fixture.purchase("within-limit").await;
+    let batch_id = fixture.purchase("needs-freed-limit").await.batch_id();
+    sleep_ms(50).await;
+    let status = fixture.get_status(follower).await.unwrap();
+    assert_eq!((status.accepted_trade_count, status.settled_trade_count), (2, 0));
+    fixture.check_settled(follower, BatchId(batch_id.0 + 6), 3).await;
+}

@@ -12,10 +12,10 @@ use crate::fixture::*;
 
 /// A refusal would cost each early group a retry, and so a multiple of the one commit.
 #[tokio::test(start_paused = true)]
-async fn groups_that_arrive_in_reverse_through_several_replicas_apply_at_once_and_in_order() {
+async fn groups_that_arrive_in_reverse_on_several_connections_apply_at_once_and_in_order() {
     let mut fixture = Fixture::start().await;
-    let replicas = (1..=5).map(ReplicaId);
-    let clients = Vec::from_iter(replicas.map(|id| fixture.members[0].with_replica(id)));
+    // Each client has a connection of its own.
+    let clients = Vec::from_iter((0..5).map(|_| create_client(&mut fixture.cluster, "AAAADEFF")));
     for (index, client) in clients.iter().enumerate() {
         client.execute(&build_purchases(&[format!("first-{index}")])).await.unwrap();
     }

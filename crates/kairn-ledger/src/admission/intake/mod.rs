@@ -52,7 +52,8 @@ impl TradeIntake {
     }
 
     pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
-        writer.write_items(&self.agreements.0)?;
+        assert_eq!(self.agreements.get_late_batch(), None, "a snapshot needs the final totals");
+        writer.write_items(&self.agreements.members)?;
         writer.write_items(&self.id_records.0)?;
         writer.write_items(&self.streams)?;
         self.unmatched.write_snapshot(writer)
@@ -60,7 +61,7 @@ impl TradeIntake {
 
     pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
         Ok(Self {
-            agreements: Agreements(reader.collect_items::<Arc<_>, _>()?),
+            agreements: Agreements::new(reader.collect_items::<Arc<_>, _>()?),
             id_records: IdRecords(reader.collect_items::<(_, Arc<_>), _>()?),
             streams: reader.collect_items::<Arc<_>, _>()?,
             unmatched: UnmatchedTrades::read_snapshot(reader)?,
