@@ -143,6 +143,20 @@ def test_lost_majority_shows_with_the_queued_trades(network, page, tmp_path):
     expect(page.locator("#problems")).to_be_empty()
 
 
+def test_node_that_starts_during_an_outage_shows_its_queued_trades(create_network, page):
+    network = create_network(1)
+    for node in (CONSOLE, MEMBER):
+        network.start_node(node, KAIRN)
+    network.wait_for_check(lambda: network.run_command("balances", "--as", BUYER))
+    network.kill_nodes()
+    network.start_node(MEMBER, KAIRN)
+    network.wait_for_check(lambda: network.run_command("queued", "--as", BUYER))
+    assert network.submit_trade(timeout_ms=0) == "queued"
+    network.open_page(page, MEMBER)
+    expect(page.locator("#queued")).to_contain_text(TRADE_ID)
+    expect(page.locator("#problems .outage")).to_contain_text("waiting for the cluster")
+
+
 def test_partitioned_replica_does_not_show_its_figures_as_live(network, page, tmp_path):
     control_file = tmp_path / "faults.toml"
     network.append_config(CONSOLE, f'[fault_injection]\ncontrol_file = "{control_file}"')

@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 
 use super::{
     error::{ApiError, ApiResult, Query},
-    names::Names,
+    names::{Names, resolve_names},
     state::ApiState,
     types::{I128, LimitKind, LimitView, ProjectedAsset, Projection, U64, U128},
 };
@@ -142,7 +142,7 @@ pub(super) async fn find_shortfall(
     node: &MemberNode,
     name: String,
 ) -> Result<Option<U128>, ApiError> {
-    let asset = state.convert(node, name, |names, name: &String| names.find_asset(name)).await?;
+    let asset = resolve_names(node, |names| names.find_asset(&name)).await?;
     let exposures = read_exposures(state, node).await;
     let exposure = asset.and_then(|asset| exposures.assets.get(&asset));
     Ok(exposure.map(Exposure::compute_shortfall).filter(|shortfall| *shortfall > 0).map(U128))

@@ -1,6 +1,6 @@
 //! Bounds the memory of responses whose size grows with the member's data.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
@@ -11,16 +11,16 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kairn_member::MemberNode;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{error::ApiError, names::Names, state::ApiState, state::NETWORK_TIMEOUT};
+use super::error::ApiError;
 
 /// The number of array items that a streamed response encodes at a time.
 pub(super) const CHUNK_ITEMS: usize = 1000;
 /// The most chunks of one request or response that threads decode or encode at a time.
 pub(super) const MAX_CONCURRENT_JOBS: usize = 4;
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Limits the responses that are being built or sent at one time.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ impl ResponseLimit {
         &self,
         respond: impl Future<Output: IntoResponse> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let permit = tokio::time::timeout(NETWORK_TIMEOUT, self.0.clone().acquire_owned()).await;
+        let permit = tokio::time::timeout(PERMIT_TIMEOUT, self.0.clone().acquire_owned()).await;
         let Ok(Ok(permit)) = permit else {
             return Err(ApiError::unavailable("too many large responses are in progress"));
         };
@@ -90,27 +90,6 @@ pub(super) fn stream_json(
     });
     let parts = stream::iter([Ok(prefix)]).chain(items).chain(stream::iter([Ok(suffix)]));
     ([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)).into_response()
-}
-
-/// Like [`stream_json`], with the views that `describe_item` returns for `items`.
-pub(super) async fn stream_named_items<I: Send + Sync + 'static, T: Serialize + Send + 'static>(
-    state: Arc<ApiState>,
-    node: MemberNode,
-    document: impl Serialize,
-    items: Vec<I>,
-    describe_item: fn(&Names, &I) -> T,
-) -> Result<Response, ApiError> {
-    let encode_chunk = move |names: &Names, chunk: &Vec<I>| {
-        encode_json(&Vec::from_iter(chunk.iter().map(|item| describe_item(names, item))))
-    };
-    let jobs = stream::iter(items).chunks(CHUNK_ITEMS).map(move |chunk| {
-        let (state, node) = (state.clone(), node.clone());
-        async move { state.convert(&node, chunk, encode_chunk).await }
-    });
-    let mut chunks = Box::pin(jobs.buffered(MAX_CONCURRENT_JOBS));
-    // If the directory is unavailable, the first chunk fails while the status can still say so.
-    let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
-    Ok(stream_json(&document, first_chunk.chain(chunks)))
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> Vec<u8> {

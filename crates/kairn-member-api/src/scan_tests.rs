@@ -59,13 +59,13 @@ pub(super) async fn start_buyer() -> (Fixture, MemberNode, Arc<ApiState>, NewTra
 
 #[tokio::test(start_paused = true)]
 async fn only_a_selection_by_counterparty_waits_for_other_scans() {
-    let (_fixture, node, _, trade) = start_buyer().await;
+    let (_fixture, node, state, trade) = start_buyer().await;
     let hold = (Instruction::Hold, node.context().order.start_request(None));
     let references = [(trade.trade_id, Some(trade.trade_date)), (trade.trade_id, None)];
     let listed = async { resolve_references(&node, hold, &references).await.unwrap() };
     assert_eq!(count_waits(&node, listed).await, 0, "resolve_references");
 
-    let lookup = async { find_trade_date(&node, trade.trade_id).await.unwrap() };
+    let lookup = async { find_trade_date(&state, &node, trade.trade_id).await.unwrap() };
     assert_eq!(count_waits(&node, lookup).await, 0, "find_trade_date");
 
     let by_counterparty =

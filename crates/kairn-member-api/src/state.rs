@@ -67,6 +67,8 @@ pub(crate) struct ApiState {
     pub last_padded_date: Mutex<Option<TradeDate>>,
     /// Set until `last_padded_date` is known, on a network that can have one.
     pub is_padded_date_unknown: AtomicBool,
+    /// The dates that the last look-up without a date searched.
+    pub(super) retained_dates: Mutex<Vec<TradeDate>>,
     pub rotations: mpsc::Sender<(RequestStart, RotationReply)>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
@@ -107,6 +109,7 @@ impl ApiState {
             holds_conflicts,
             last_padded_date: Default::default(),
             is_padded_date_unknown: AtomicBool::new(false),
+            retained_dates: Mutex::default(),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),

@@ -17,7 +17,11 @@ use kairn_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use super::{error::ApiError, freshness::wait_for_accepted_trades, state::NETWORK_TIMEOUT};
+use super::{
+    error::ApiError,
+    freshness::wait_for_accepted_trades,
+    state::{ApiState, NETWORK_TIMEOUT},
+};
 
 const MAX_CONCURRENT_QUERIES: usize = 4;
 /// Shorter than a client waits for a response.
@@ -85,13 +89,25 @@ fn list_local_dates(node: &MemberNode, books: &Books, key: TradeKey) -> BTreeSet
 
 /// Returns the only date on which the member has a queued, pending or recent trade with `trade_id`.
 pub(super) async fn find_trade_date(
+    state: &ApiState,
     node: &MemberNode,
     trade_id: TradeId,
 ) -> Result<TradeDate, ApiError> {
     let mut dates =
         list_local_dates(node, &*node.context().books.read().await, trade_id.compute_key());
-    let retained_dates = list_retained_dates(node).await?;
-    dates.extend(node.client().find_trade_dates(&[trade_id], &retained_dates).await?.concat());
+    let search = async |searched: &[TradeDate]| match searched {
+        [] => Ok::<_, ApiError>(Vec::new()),
+        _ => Ok(node.client().find_trade_dates(&[trade_id], searched).await?.concat()),
+    };
+    // The retention window rarely moves, so the search does not wait to learn it.
+    let last_dates = state.retained_dates.lock().clone();
+    let (retained_dates, found) = tokio::try_join!(list_retained_dates(node), search(&last_dates))?;
+    if retained_dates == last_dates {
+        dates.extend(found);
+    } else {
+        dates.extend(search(&retained_dates).await?);
+        *state.retained_dates.lock() = retained_dates;
+    }
     select_date(dates).map_err(|error| error.into_api_error(&trade_id))
 }
 

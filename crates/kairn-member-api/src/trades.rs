@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
+use futures::{StreamExt, TryStreamExt, stream};
 use kairn_member::{BookedTrade, MemberNode, books::Shortfalls};
 use kairn_protocol::{MemberId, TradeDate, TradeId, TradeNumber, TradeStatus};
 use serde::Deserialize;
@@ -13,7 +14,7 @@ use super::{
     batches::ARCHIVE_TIMEOUT,
     error::{ApiError, ApiResult, Query},
     names::{Names, PendingState, resolve_names},
-    responses::stream_named_items,
+    responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     shortfalls::read_shortfalls,
     state::ApiState,
     statements::{read_archive, wait_for_archive},
@@ -36,13 +37,39 @@ struct FoundTrade {
     booked: Option<BookedTrade>,
 }
 
+/// Returns whether the books have a pending trade with `trade_id`, and every settled batch. They then answer for it,
+/// and the look-up does not wait for a replica's close.
+async fn is_pending_state_current(node: &MemberNode, trade_id: TradeId) -> Result<bool, ApiError> {
+    let context = node.context();
+    if context.books.read().await.list_pending_by_key(trade_id.compute_key()).is_empty() {
+        return Ok(false);
+    }
+    let settled_batch = node.client().get_identity().await?.settled_batch;
+    Ok(context.books.read().await.settled_batch() >= settled_batch)
+}
+
 /// Asks the network, and then the books, which also know trades from before the retention window.
 async fn find_trade(
     node: &MemberNode,
-    trade_date: TradeDate,
-    trade_id: TradeId,
+    (trade_date, trade_id): (TradeDate, TradeId),
+    is_pending_current: bool,
 ) -> Result<FoundTrade, ApiError> {
+    let describe_booked = |booked: BookedTrade, status| {
+        let trade = booked.terms.to_trade(node.member_id(), booked.number);
+        FoundTrade {
+            number: booked.number,
+            parties: [trade.buyer, trade.seller],
+            status,
+            booked: Some(booked),
+        }
+    };
     let key = trade_id.compute_key();
+    if is_pending_current
+        && let Some(pending) =
+            node.context().books.read().await.find_pending_by_key(trade_date, key)
+    {
+        return Ok(describe_booked(pending.trade, TradeStatus::Pending));
+    }
     // In this order, a row that is accepted meanwhile is found.
     let is_queued = node.context().outbox.list_queued_dates(key).contains(&trade_date);
     if let Some(view) = node.client().get_trade(trade_date, trade_id).await? {
@@ -58,11 +85,7 @@ async fn find_trade(
         false => (it.trade, TradeStatus::Settled(it.final_batch)),
     });
     match pending.or(late) {
-        Some((booked, status)) => {
-            let trade = booked.terms.to_trade(node.member_id(), booked.number);
-            let parties = [trade.buyer, trade.seller];
-            Ok(FoundTrade { number: booked.number, parties, status, booked: Some(booked) })
-        }
+        Some((booked, status)) => Ok(describe_booked(booked, status)),
         None if is_queued => Err(ApiError::not_found(format!(
             "trade_id {trade_id:?}: the trade is still queued, and will be sent; repeat the request once the \
              network has accepted it"
@@ -89,12 +112,16 @@ pub(super) async fn get_trade(
 ) -> ApiResult<TradeDetails> {
     let node = state.get_ready_node()?;
     let (id, trade_date) = parse_reference(&trade_id, trade_date.as_deref())?;
-    let trade_date = match trade_date {
-        Some(trade_date) => trade_date,
-        None => find_trade_date(&node, id).await?,
+    let find_date = async {
+        match trade_date {
+            Some(trade_date) => Ok(trade_date),
+            None => find_trade_date(&state, &node, id).await,
+        }
     };
+    let (trade_date, is_pending_current) =
+        tokio::try_join!(find_date, is_pending_state_current(&node, id))?;
     let FoundTrade { number, parties, status, mut booked } =
-        find_trade(&node, trade_date, id).await?;
+        find_trade(&node, (trade_date, id), is_pending_current).await?;
     if let TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) = status {
         // Another client may know the outcome already, so `pending` would be a stale answer.
         let booking = tokio::time::timeout(BOOKING_TIMEOUT, node.wait_for_batch(batch_id)).await;
@@ -176,5 +203,15 @@ async fn stream_pending(
     let describe = |names: &Names, it: &Shortfalls| names.describe_shortfalls(&it.amounts);
     let shortfalls = state.convert(&node, shortfalls, describe).await?;
     let page = PendingPage { trades: Vec::new(), next, total_count, shortfalls };
-    stream_named_items(state, node, page, trades, Names::describe_pending).await
+    let encode_chunk = |names: &Names, chunk: &Vec<PendingState>| {
+        encode_json(&Vec::from_iter(chunk.iter().map(|trade| names.describe_pending(trade))))
+    };
+    let jobs = stream::iter(trades).chunks(CHUNK_ITEMS).map(move |chunk| {
+        let (state, node) = (state.clone(), node.clone());
+        async move { state.convert(&node, chunk, encode_chunk).await }
+    });
+    let mut chunks = Box::pin(jobs.buffered(MAX_CONCURRENT_JOBS));
+    // If the directory is unavailable, the first chunk fails while the status can still say so.
+    let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
+    Ok(stream_json(&page, first_chunk.chain(chunks)))
 }
