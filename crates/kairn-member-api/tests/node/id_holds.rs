@@ -256,26 +256,28 @@ async fn release_for_a_counterparty_includes_a_rejected_row_that_is_accepted_mea
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bulk_hold_instructs_the_pending_trades_before_the_queued_ones() {
     let fixture = ProcessFixture::start_today().await;
-    let trade_ids = Vec::from_iter((0..5000).map(|index| format!("T{index}")));
+    let trade_ids = Vec::from_iter((0..10_000).map(|index| format!("T{index}")));
     let buyer = queue_during_pause(&fixture, &trade_ids).await;
     let request = json!({ "instruction": "hold", "counterparty": get_bic(SELLER) });
     let report = confirm_request(&buyer, "instructions", request).await;
-    assert_eq!([&report["applied_count"], &report["failed_count"]], [5001, 0], "{report}");
+    assert_eq!([&report["applied_count"], &report["failed_count"]], [10_001, 0], "{report}");
     let mut stream = fixture.connect(&get_bic(BUYER)).subscribe(BUYER.into(), 0);
-    let first_item = loop {
+    let mut first_items = Vec::new();
+    while first_items.len() < 3 {
         let page = await_bounded(stream.next_page()).await.unwrap();
-        let mut items = decode_events(&page.frames).filter_map(|event| {
+        first_items.extend(decode_events(&page.frames).filter_map(|event| {
             let Event::CommandRecorded(recorded) = event.unwrap().1 else { return None };
             let Ok(Command::InstructTrades(items)) = recorded.command.decode_command() else {
                 return None;
             };
             Some(items[0].0)
-        });
-        if let Some(item) = items.next() {
-            break item;
-        }
-    };
-    assert!(matches!(first_item, TradeReference::Number(_)), "{first_item:?}");
+        }));
+    }
+    // Two commands are in flight together, in either order.
+    assert!(
+        first_items[..2].iter().any(|it| matches!(it, TradeReference::Number(_))),
+        "{first_items:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
