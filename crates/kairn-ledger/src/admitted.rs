@@ -44,6 +44,16 @@ impl AdmittedEntry {
             .map(|it| it.counterparty)
     }
 
+    /// Returns the submitter of each group with a row whose answer the member's node completes from its books.
+    pub fn iter_waiting_submitters(&self) -> impl Iterator<Item = MemberId> {
+        use kairn_protocol::TradeRejection::{ConflictingTerms, DateOutsideWindow};
+        let needs_books = |result: &RowResult| {
+            matches!(result, RowResult::Rejected(ConflictingTerms | DateOutsideWindow))
+        };
+        let groups = self.iter_admitted_rows().filter(move |it| it.results.iter().any(needs_books));
+        groups.map(|group| group.submitter)
+    }
+
     /// Returns the signer of each command that consumed its sequence or repeated one. Other entries have none.
     pub fn iter_signers(&self) -> impl Iterator<Item = Principal> {
         self.get_commands().iter().map(|command| command.signed.signer)

@@ -144,8 +144,10 @@ impl SettlementStage {
             }
             None => {}
         };
+        let waiting_submitters = Vec::from_iter(entry.iter_waiting_submitters());
         let publish = |output: SettlementOutput, events: &EventBuffer| {
             self.history.append(index, events)?;
+            waiting_submitters.iter().for_each(|member| node.relay.flush_stream((*member).into()));
             if let Some(progress) = output.progress {
                 if let Progress::Settled { report, .. } = &progress {
                     self.history.seal(report.certificate.result.batch_id, index)?;

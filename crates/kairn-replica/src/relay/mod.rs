@@ -107,6 +107,10 @@ impl Relay {
         signals.entry(stream).or_default().subscribe()
     }
 
+    pub fn flush_stream(&self, stream: StreamId) {
+        self.flush_signals.lock().get(&stream).inspect(|signal| signal.send_replace(()));
+    }
+
     pub fn list_gateways(&self) -> Vec<GatewayView> {
         let gateways = self.directory.borrow().gateways.clone();
         let links = self.links.lock();

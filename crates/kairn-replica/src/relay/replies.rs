@@ -171,7 +171,7 @@ pub(crate) fn deliver_replies(
     let Some(PreparedOrigins { origins, start, end }) = origins else { return };
     if is_last_stage {
         for stream in origins.iter().filter_map(|origin| origin.awaited_stream) {
-            node.relay.flush_signals.lock().get(&stream).inspect(|signal| signal.send_replace(()));
+            node.relay.flush_stream(stream);
         }
         let sample = start.elapsed().min(MAX_LATENCY_SAMPLE);
         let mut latency = node.relay.apply_latency.lock();
