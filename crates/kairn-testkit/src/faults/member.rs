@@ -164,10 +164,14 @@ pub async fn reorder_commands(fault: &Fault<'_>) -> Result<String> {
     let find_last = |books: &kairn_member::Books| books.iter_pending(TradeNumber(0)).last();
     let last =
         member.call_node(async |node: MemberNode| Ok(node.read_books(find_last).await)).await?;
-    pairs.extend(last.map(|pending| {
-        let build = |it| build_instruction(TradeReference::Number(pending.trade.number), it);
-        (build(Instruction::Hold), build(Instruction::Release))
-    }));
+    let new_id = TradeId::new(b"REORDERED").expect("it is printable");
+    let number = last.map(|pending| TradeReference::Number(pending.trade.number));
+    for reference in number.into_iter().chain([TradeReference::Id(member.get_trade_date(), new_id)])
+    {
+        let build = |instruction| build_instruction(reference, instruction);
+        pairs.push((build(Instruction::Hold), build(Instruction::Release)));
+    }
+    let delay_ms = fault.random.choose_item([20, fault.random.draw_from(0..MAX_REORDER_DELAY_MS)]);
     let execute_pair = async |(earlier, later): &(Command, Command)| {
         let first = signer.sign_command(later, None);
         let second = signer.sign_command(earlier, Some(RequestVersion(first.sequence - 1)));
@@ -177,7 +181,6 @@ pub async fn reorder_commands(fault: &Fault<'_>) -> Result<String> {
             let outcome = signer.submit_command(signed).await?;
             anyhow::Ok(outcome.map(|it| member.record_command(start_us, None, command.clone(), it)))
         };
-        let delay_ms = fault.random.draw_from(0..MAX_REORDER_DELAY_MS);
         futures::try_join!(
             submit_command(earlier, second, 0),
             submit_command(later, first, delay_ms)

@@ -10,6 +10,7 @@ mod matching;
 mod stream_record;
 mod timeline;
 mod timings;
+mod waiting_net;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -145,7 +146,10 @@ impl Member {
             recorder.record_event(Exchange::FundingLimits { member, batch_cash, daily_cash });
             return (policy, None);
         }
+        let stream_record = self.stream_record.clone();
+        stream_record.lock().waiting_net.get_or_insert_default();
         let decide_funding = move |member, call: &FundingCall| {
+            let call = &stream_record.lock().add_waiting_trades(call);
             let decision = plan.get_workload()?.decide_funding(member, call)?;
             let checksum = compute_checksum(&(decision.cash_cap, &decision.delivery_caps));
             recorder.record_event(Exchange::FundingDecision {

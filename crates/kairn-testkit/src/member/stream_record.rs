@@ -7,7 +7,7 @@ use kairn_platform::LowPriority;
 use kairn_protocol::*;
 use parking_lot::Mutex;
 
-use super::{Member, UnmatchedTrades, ack_record::NumberRanges};
+use super::{Member, UnmatchedTrades, ack_record::NumberRanges, waiting_net::WaitingNet};
 use crate::{
     check::{
         AssetDigest, BatchSummary, CalledTrades, OutcomeFold, get_batch, hash_trade, hash_trade_id,
@@ -46,6 +46,8 @@ pub(super) struct StreamRecord {
     /// The trades of verified statements that `batches` does not include yet.
     pub queued_trades: Vec<(BatchId, CalledTrades, BatchTrades)>,
     pub outcomes: OutcomeFold,
+    /// Present from the start of a node whose funding the workload decides.
+    pub waiting_net: Option<WaitingNet>,
     pub movements: AssetDigest,
     pub last_position: StreamPosition,
 }
@@ -66,6 +68,9 @@ impl StreamRecord {
                     TradeOutcome::Cancelled => TradeStatus::Cancelled(batch_id),
                     TradeOutcome::Rolled(_) => TradeStatus::Pending,
                 };
+                if let Some(waiting_net) = &mut self.waiting_net {
+                    waiting_net.record_outcome(booked.number, booked.terms, outcome);
+                }
                 let (member, batches) = (self.member, &mut self.batches);
                 let trade = booked.terms.to_trade(member, booked.number);
                 let compute_hash = || hash_booked_trade(&booked, member);
@@ -73,6 +78,12 @@ impl StreamRecord {
             }
             self.outcomes.finish_batch(get_batch(&mut self.batches, batch_id));
         }
+    }
+
+    /// See [`WaitingNet::add_to_call`].
+    pub fn add_waiting_trades(&mut self, call: &FundingCall) -> FundingCall {
+        self.record_queued_trades();
+        self.waiting_net.get_or_insert_default().add_to_call(call)
     }
 
     fn record_command(&mut self, recorded: &RecordedCommand) {

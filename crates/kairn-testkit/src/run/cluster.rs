@@ -32,7 +32,7 @@ pub struct Cluster<'a> {
     pub recorder: Recorder,
     pub(crate) options: RunOptions<'a>,
     pub authorities: Authorities,
-    pub(crate) group: MemberGroup,
+    pub group: MemberGroup,
     pub(crate) random: Random,
     pub(crate) state: RefCell<FaultState>,
     pub(crate) fault_records: RefCell<Vec<FaultRecord>>,

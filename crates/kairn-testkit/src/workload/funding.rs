@@ -11,7 +11,8 @@ const SPARE_CASH_PERCENT: u128 = 10;
 const SHORT_DELIVERY_PERCENT: u64 = 2;
 
 impl Workload {
-    /// Returns `member`'s answer to `call`, or `None` if it does not answer.
+    /// Returns `member`'s answer to `call`, or `None` if it does not answer. The call's positions must
+    /// include the trades that wait for cover.
     ///
     /// The ledger's cover is the lesser of balance and authorisation, so a low cap has the effect
     /// of a low balance. Unlike a balance, it can follow each batch's positions, at any rate.

@@ -232,6 +232,10 @@ fn record_correct_run() -> RunResult {
         cluster
             .isolate_replicas(&replicas[..1], tokio::time::sleep(Duration::from_secs(5)))
             .await?;
+        let overdraft = AssetAmount { asset: AssetId::CASH, amount: limits::MAX_AMOUNT };
+        cluster.group.members[2]
+            .execute_command(&Command::Withdraw(overdraft), "overdraft")
+            .await?;
         cluster.inject_fault(FaultKind::ReorderedCommands, false).await
     })
 }

@@ -34,7 +34,16 @@ fn generated_scenario_replays_as_its_workload_does() {
         let command = format!("replay {workload} --output direct --batches-only");
         assert_eq!(workspace.get_json(&command), totals);
         assert_eq!(fs::read_dir(workspace.get_path("direct")).unwrap().count(), 2);
-        let read_counts = |name| read_columns(&workspace, name, 12);
+        // Without the other files, `edge_count` and `leg_count` omit the waiting trades. Batch 1 has none.
+        let read_counts = |name| {
+            let mut rows = read_columns(&workspace, name, 12);
+            for row in &mut rows[1..] {
+                let mut fields = Vec::from_iter(row.split(','));
+                fields.drain(2..4);
+                *row = fields.join(",");
+            }
+            rows
+        };
         assert_eq!(read_counts("files/batches.csv"), read_counts("direct/batches.csv"));
         let batches = workspace.read_file("direct/batches.csv");
         let mut close_times = batches.lines().map(|row| row.rsplit(',').next().unwrap());
