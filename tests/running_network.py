@@ -1,5 +1,6 @@
 """A running network of three replicas and two members."""
 
+import json
 import os
 import random
 import re
@@ -20,6 +21,7 @@ import kairn
 
 KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[1] / "target/debug/kairn"))
 LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+NEWEST_RULES = 6
 
 
 def choose_first_port():
@@ -111,6 +113,21 @@ class Network(LocalNetwork):
         for node in (first, third):
             self.set_option(node, "lost_replicas", "[2]")
         return first, third
+
+    def activate_newest_rules(self):
+        """Return once they are active. Batches must run. Rules 6 can follow only rules 5."""
+
+        def get_version():
+            # The exit code is 1 during a pause too.
+            return json.loads(self.run_process("status", "--json").stdout)["rules_version"]
+
+        def activate_version(version):
+            # The command fails until every replica has reported its rules.
+            self.wait_for_check(lambda: self.run_command("operator", "activate-rules", version))
+            self.wait_for_check(lambda: check_equal("rules_version", get_version(), version))
+
+        for version in range(max(get_version() + 1, 5), NEWEST_RULES + 1):
+            activate_version(version)
 
     def get_data_directory(self, node):
         return self.get_config_path(node).with_name("data")
@@ -221,7 +238,7 @@ def rules_4_network(tmp_path):
 
 
 def run_early_network(tmp_path, rules_version):
-    """The member nodes wait for rules 5. Each replica reads its injected faults from `faults.toml`."""
+    """The member nodes wait for the newest rules. Each replica reads its injected faults from `faults.toml`."""
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={choose_first_port()}")

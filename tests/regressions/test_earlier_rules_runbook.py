@@ -7,7 +7,6 @@ from datetime import date
 from pathlib import Path
 
 import pytest
-from local_network import check_equal
 from running_network import KAIRN, Network, choose_first_port
 
 import kairn
@@ -54,15 +53,14 @@ def list_active_members(network):
     return [member["bic"] for member in members if not member["is_suspended"]]
 
 
-def test_second_restore_gives_the_protections_of_rules_5(restored_network):
+def test_second_restore_gives_the_protections_of_the_newest_rules(restored_network):
     network = restored_network
     members = list_active_members(network)
     assert "earlier_rules" in [it["code"] for it in read_status(network)["problems"]]
     for bic in members:
         network.run_command("operator", "suspend", bic)
-    network.wait_for_check(lambda: network.run_command("operator", "activate-rules", 5))
     network.run_command("operator", "resume")
-    network.wait_for_check(lambda: check_equal("rules", read_status(network)["rules_version"], 5))
+    network.activate_newest_rules()
     network.run_command("backup", "second-backup")
     network.restore_replicas("second-backup")
     assert "earlier_rules" not in [it["code"] for it in read_status(network)["problems"]]

@@ -1,10 +1,8 @@
 """The loss runbook after the restore of a backup that is a week old. It needs Debian's `faketime`."""
 
-import json
 from datetime import timedelta
 
 import pytest
-from local_network import check_equal
 from running_network import LIBFAKETIME
 
 BACKUP_AGE = timedelta(days=7)
@@ -15,15 +13,8 @@ def follow_procedure_for_earlier_rules(network):
     for bic in members:
         network.run_command("operator", "suspend", bic)
     network.run_command("operator", "parameters", "--retention-days", 5 + BACKUP_AGE.days)
-    # The command fails until every replica has reported its rules.
-    network.wait_for_check(lambda: network.run_command("operator", "activate-rules", "5"))
     network.run_command("operator", "resume")
-
-    def check_rules():
-        status = json.loads(network.run_process("status", "--json").stdout)
-        check_equal("rules_version", status["rules_version"], 5)
-
-    network.wait_for_check(check_rules)
+    network.activate_newest_rules()
     network.wait_for_batches(BACKUP_AGE.days)
     network.run_command("backup", "second-backup")
     network.restore_replicas("second-backup")

@@ -1,12 +1,12 @@
 """A member node starts on a network that began under rules 3, and has activated the newest rules."""
 
-import re
 from datetime import timedelta
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 from rolled_trade import DAY_MS, start_with_later_clock
-from running_network import run_early_network
+from running_network import NEWEST_RULES, run_early_network
 
 NEW_MEMBER = "NEWBDEFF"
 
@@ -17,8 +17,11 @@ def early_network(tmp_path):
 
 
 def activate_rules(network):
-    version = re.search(r"activate-rules (\d+)", network.read_log(network.buyer_node))[1]
-    network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
+    """Run the commands that the member node's log names."""
+    for version in range(5, NEWEST_RULES + 1):
+        command = f"operator activate-rules {version}"
+        network.wait_for_log(network.buyer_node, command)
+        network.wait_for_check(partial(network.run_command, *command.split()))
     for bic in (network.buyer, network.seller):
         network.wait_for_member(bic)
     network.wait_for_batches(2)
