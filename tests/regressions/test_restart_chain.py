@@ -1,10 +1,23 @@
 """A member node restarts in a pause, after a batch in which a new purchase completed a covered chain."""
 
+import pytest
 from local_network import check_equal
 from msgspec.structs import replace
 from running_network import KAIRN, Network, choose_first_port
 
-CUSTOMER, OTHER_ISIN = "KAACDEFF", "XS0000000025"
+CUSTOMER, ISIN, OTHER_ISIN = "KAACDEFF", "XS0000000017", "XS0000000025"
+# By the position that keeps the chain from settling: the reasons of the dealer's trades, the shortfalls
+# of those that wait for the dealer, and the projected ones, which also cover the remaining trade.
+EXPECTED_RESULTS = {
+    (Network.seller, ISIN): (
+        ["own_securities", "own_cash", "own_securities", "counterparty_securities"],
+        ({"EUR": 189, ISIN: 3}, {"EUR": 289, ISIN: 3}),
+    ),
+    (CUSTOMER, "EUR"): (
+        ["counterparty_cash", "own_cash", "own_securities", "own_cash"],
+        ({"EUR": 399, ISIN: 1}, {"EUR": 399, ISIN: 2}),
+    ),
+}
 
 
 def withdraw_balance(network, bic, asset):
@@ -17,7 +30,9 @@ def read_shortfalls(member):
     return {it.asset: it.amount for it in member.get_pending_page().shortfalls}, projected
 
 
-def test_restart_keeps_the_shortfall_of_a_covered_chain(tmp_path):
+@pytest.mark.parametrize("short_position", EXPECTED_RESULTS, ids=["supplier", "customer"])
+def test_restart_keeps_the_shortfall_of_a_covered_chain(tmp_path, short_position):
+    expected_reasons, expected = EXPECTED_RESULTS[short_position]
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=1", "--members=3", "--batch-interval-ms=2000"]
     network.run_command("init", *options, f"--first-port={choose_first_port()}")
@@ -32,7 +47,7 @@ def test_restart_keeps_the_shortfall_of_a_covered_chain(tmp_path):
         for bic in (dealer, supplier, CUSTOMER):
             network.start_nodes(f"members/{bic}")
             network.wait_for_member(bic)
-        for bic, asset in [(dealer, "EUR"), (dealer, sale.isin), (supplier, sale.isin)]:
+        for bic, asset in [(dealer, "EUR"), (dealer, sale.isin), short_position]:
             withdraw_balance(network, bic, asset)
         with network.connect_buyer() as member:
             member.submit_trades([sale, other_purchase, other_sale])
@@ -41,12 +56,11 @@ def test_restart_keeps_the_shortfall_of_a_covered_chain(tmp_path):
 
             def check_rolled():
                 reasons = [it.roll_reason for it in member.get_pending_page().trades]
-                check_equal("the purchase's roll reason", reasons[3:], ["own_cash"])
+                check_equal("the roll reasons", reasons, expected_reasons)
 
             network.wait_for_check(check_rolled)
             network.run_command("operator", "pause")
-            expected = read_shortfalls(member)
-            assert expected == ({"EUR": 400, sale.isin: 3},) * 2
+            assert read_shortfalls(member) == expected
             network.stop_node(network.buyer_node)
             network.start_nodes(network.buyer_node)
             network.wait_for_member(dealer)
