@@ -1,6 +1,6 @@
 # F227: with one replica down and one clock ahead, a future date blocks the member's outbox
 
-Status: open
+Status: fixed
 
 A model testing the core found it. It is a variant of F85 and F152, and needs two faults and a mistyped date.
 
@@ -18,8 +18,10 @@ It showed in three runs of three. With all replicas running, the trade is reject
 | The replica refuses only the dates that its estimate `time_ms`, plus an hour, allows. | The future trade was rejected, and 160 of 160 later ones were accepted. | In the opposite fault, 5 of 5 of today's valid trades were finally **rejected**; without the change they stay `queued`. That fault is an outage of three days, with one replica lost and another's clock still at the start of the outage. |
 | The client sends later groups past one that got `LedgerDateBehind`. | The future trade stayed `queued`, and the next 108 were accepted. | Trades then stayed `queued` again, until a restart of the node. By reading, the refused group still counts as the oldest in `has_room_for_group`, whose window is 128 sequences. |
 
-**Why it is open.** The two running replicas cannot tell whose clock is right, so any rule at the replica that rejects this trade also rejects a valid one in the opposite fault. That turns a delay into a wrong answer.
+**Why it stayed open.** The two running replicas cannot tell whose clock is right, so any rule at the replica that rejects this trade also rejects a valid one in the opposite fault. That turns a delay into a wrong answer.
 The second attempt needs a further kind of refused group in the outbox, which its windows skip, and which a fence keeps out of the lanes: there is one lane for each counterparty, so the row would block that counterparty's trades.
 It would also change the order of one counterparty's rows after an ordinary long outage. That is riskier than the bug: trades only wait, and the wait ends with either fault.
 
-**Test.** `test_future_date_delays_no_other_trade` in `tests/known_issues` is expected to fail.
+**Fix.** Under rules 6 no date is refused. The ledger rejects a date outside its window, and that answer is final, so no later row waits for it. The two faults can now get a valid trade rejected instead of delayed, if the ledger's date is days behind.
+
+**Test.** `test_future_date_delays_no_other_trade`.

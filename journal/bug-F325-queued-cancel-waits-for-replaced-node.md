@@ -1,6 +1,6 @@
 # F325: a cancellation that withdraws a queued trade waits 30 s at a key rotation, and then has an unknown outcome
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F318](bug-F318-hold-waits-for-replaced-node.md) found it. That fix is incomplete, and this is no regression. It is minor, and needs no fault.
 
@@ -16,6 +16,8 @@ The withdrawal's outcome stays unknown, because only the books show whether a tr
 
 **Rejected.** Ending `Context::wait_for_log_end` itself: the node's own tasks share it, and `check_repeated_rows` also waits elsewhere.
 
-**Why it is open.** The wait is gone, but the 504 remains, and the repeat reports the withdrawn trade as absent. A definite answer needs the request to continue on the next node, which was not attempted.
+**Why it stayed open.** The wait is gone, but the 504 remains, and the repeat reports the withdrawn trade as absent. A definite answer needs the request to continue on the next node, which was not attempted.
 
-**Tests.** `tests/known_issues/test_cancellation_at_key_rotation.py` shows the 504, a race. The wait is covered by the three tests named `*_ends_when_the_node_stops` in `kairn-member/src/api/freshness_tests.rs`. In the original race on real processes, 20 cancellations got their 504 within 2 s. The previous program took 30 s.
+**Fix.** Under rules 6 a cancellation is one command, whose outcome is the answer. It precedes the rotation in the control stream, or it is not signed and gets 503.
+
+**Test.** `tests/regressions/test_cancellation_at_key_rotation.py`.

@@ -1,6 +1,6 @@
 # F351: with a small `max_batch_trades`, heavy members starve a light one
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F335](bug-F335-conflict-behind-batch-allowance.md) found it. That fix did not cause it. It needs a `max_batch_trades` that two or three groups fill, far below the default. Trades only wait.
 
@@ -14,6 +14,8 @@ A conflicting row makes it worse: `split_main_groups` moves its member's rows to
 
 **Proposed fix.** Keep a lane's `max_group_rows` after a `BatchFull`, which refuses a group of any size alike. Equal shares would also need the leader to keep refused signers' turns across the close.
 
-**Why it is open.** No fix was attempted. It would change how every refused lane retries, and the leader's queue, for a setting far below the default.
+**Why it stayed open.** No fix was attempted. It would change how every refused lane retries, and the leader's queue, for a setting far below the default.
 
-**Test.** `tests/known_issues/test_starved_member_at_full_batch.py`, a race that showed the bug in 3 of 17 runs.
+**Fix.** Under rules 6 a full batch defers only a member that has used its equal share.
+
+**Test.** `tests/regressions/test_starved_member_at_full_batch.py`.

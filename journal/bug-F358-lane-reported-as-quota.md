@@ -1,6 +1,6 @@
 # F358: after a full batch, rows that wait in a lane report a quota that is not reached
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F355](bug-F355-serial-lanes-delay-hold.md) found it. It is a variant of [F350](bug-F350-fence-reported-as-quota.md). Only a message is wrong.
 
@@ -13,6 +13,8 @@ That fallback is older than the fix of F335. Its fence now replaces the groups t
 
 **Proposed fix.** Store the last refusal that created or kept a lane, and report it in place of the constant `PendingQuota`.
 
-**Why it is open.** No fix was attempted: it was found too late to test one.
+**Why it stayed open.** No fix was attempted: it was found too late to test one.
 
-**Test.** `member::lane_after_a_full_batch_reports_no_pending_quota`.
+**Fix.** Each lane of the new outbox keeps the ledger's last deferral, which is the reported reason.
+
+**Test.** `row_after_a_full_batch_reports_no_pending_quota` (kairn-member), `full_batch_is_reported_as_such_and_is_tried_ever_more_rarely` (kairn-outbox).

@@ -45,7 +45,7 @@ fn answer_groups(state: &mut OutboxState, now: Instant) -> usize {
 fn measure_case(name: &str, has_notices: bool, is_outage: bool) {
     let (member, order, mut now) = (MemberId(0), RequestOrder::new(0), Instant::now());
     let mut state = OutboxState::new(member, order.clone(), RecoveredRecords::default(), 0..0);
-    let (network_id, key) = (NetworkId(Digest::ZERO), SecretKey::from_seed([1; 32]));
+    let (network_id, key) = (NetworkId([0; 32]), SecretKey::from_seed([1; 32]));
     order.record_claim(NodeEpoch(1), false);
     state.activate(Signer { network_id, member, key, history_epoch: HistoryEpochId(0) }, NodeEpoch(1), 0, now);
     let (mut elapsed, mut byte_count, start_bytes) = (Duration::ZERO, 0, read_resident_bytes());
