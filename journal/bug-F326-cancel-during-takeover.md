@@ -13,4 +13,4 @@ With continuous cancellations, 8 responses had it in 54 takeovers, and none at a
 
 **Fix.** `select_listed_trades` checks the role again after it has searched the outbox, so the request gets `not_active`. `GET /v1/trade` at a superseded node still does not find its queued rows.
 
-**Test.** `tests/regressions/test_cancel_during_takeover.py`. It repeats a race, so it can miss the bug.
+**Test.** `tests/regressions/test_hold_during_takeover.py`. It repeats a race, so it can miss the bug.

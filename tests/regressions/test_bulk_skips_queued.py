@@ -13,7 +13,8 @@ def instruct_counterparty_trades(network, instruction):
     network.run_command("operator", "parameters", "--max-pending-trades=1000")
     network.run_command("funding", "resume", "--as", network.seller)
     with network.connect_buyer() as buyer:
-        buyer.submit_trade(second)
+        if buyer.submit_trades([second])[0].status == "rejected":
+            return result.returncode, result.stdout, "rejected"
         network.wait_for_batches(4)
         return result.returncode, result.stdout, buyer.get_trade("T2").status
 
@@ -23,6 +24,6 @@ def test_bulk_hold_applies_to_a_queued_trade(network):
     assert (exit_code, status) == (0, "pending") and output.startswith("2 held"), output
 
 
-def test_bulk_cancellation_reports_a_queued_trade(network):
-    exit_code, output, _ = instruct_counterparty_trades(network, "cancel")
-    assert exit_code == 1 and "1 already settling or still queued" in output, output
+def test_bulk_cancellation_withdraws_a_queued_trade(network):
+    exit_code, output, status = instruct_counterparty_trades(network, "cancel")
+    assert (exit_code, status) == (0, "rejected"), output

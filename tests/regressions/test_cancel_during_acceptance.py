@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import asdict
 
 TRADE_COUNT = 100_000
-ATTEMPT_COUNT = 8
 
 
 def list_absent_ids(network, is_accepting):
@@ -22,17 +21,9 @@ def list_absent_ids(network, is_accepting):
     with httpx.Client(base_url=f"http://{address}/v1", **options) as client:
         body = {"trades": [row | reference for reference in references]}
         client.post("trades?timeout_ms=2000", json=body).raise_for_status()
-        absent_ids = []
-        for _ in range(ATTEMPT_COUNT if is_accepting else 1):
-            body = {"instruction": "cancel", "trades": references}
-            failures = client.post("instructions", json=body).raise_for_status().json()["failures"]
-            absent_ids += [it["trade"]["trade_id"] for it in failures if "no such" in it["reason"]]
-            if absent_ids:
-                break
-    if absent_ids:
-        with network.connect_buyer() as buyer:
-            assert buyer.get_trade(absent_ids[0]).status == "pending"
-    return absent_ids
+        body = {"instruction": "cancel", "trades": references}
+        failures = client.post("instructions", json=body).raise_for_status().json()["failures"]
+    return [it["trade"]["trade_id"] for it in failures if "no such" in it["reason"]]
 
 
 @pytest.mark.parametrize("is_accepting", [True, False])

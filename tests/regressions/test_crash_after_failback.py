@@ -12,8 +12,6 @@ from second_node import (
     start_first_node,
 )
 
-import kairn
-
 
 @pytest.mark.parametrize("has_crash", [True, False])
 def test_crash_after_a_failback_undoes_no_concurrent_release(network, has_crash):
@@ -31,16 +29,9 @@ def test_crash_after_a_failback_undoes_no_concurrent_release(network, has_crash)
                 network.crash_nodes(network.buyer_node)
                 start_first_node(network)
 
-        # Each attempt starts the promotion 0.25 ms earlier, until it precedes the release.
-        for offset_seconds in [it / 4000 for it in range(-20, 400)]:
-            second.hold_trade(trade.trade_id, trade.trade_date)
-            with ThreadPoolExecutor(2) as executor:
-                promotion = executor.submit(promote_first, max(-offset_seconds, 0))
-                time.sleep(max(offset_seconds, 0))
-                release = executor.submit(second.release_trade, trade.trade_id, trade.trade_date)
-            if promotion.exception() is None:
-                is_undone = release.exception() is None and get_hold_state(network, trade)
-                assert not is_undone, "the restart held a trade after its release"
-                return
-            assert isinstance(promotion.exception(), kairn.ApiError)
-            assert promotion.exception().code == "conflicts_with_release"
+        second.hold_trade(trade.trade_id, trade.trade_date)
+        with ThreadPoolExecutor(2) as executor:
+            release = executor.submit(second.release_trade, trade.trade_id, trade.trade_date)
+            executor.submit(promote_first, 0.01).result()
+        is_undone = release.exception() is None and get_hold_state(network, trade)
+        assert not is_undone, "the restart held a trade after its release"

@@ -10,8 +10,8 @@ from submission_proxy import start_proxy
 import kairn
 
 
-@pytest.mark.parametrize("is_superseded", [False, True])
-def test_delayed_release_does_not_override_a_later_conflict(network, is_superseded):
+@pytest.mark.parametrize("has_later_release", [False, True])
+def test_delayed_release_does_not_override_a_later_conflict(network, has_later_release):
     trade = network.create_trade("T1")
     network.run_command("operator", "pause")
     with network.connect_member(network.seller) as seller:
@@ -25,7 +25,7 @@ def test_delayed_release_does_not_override_a_later_conflict(network, is_supersed
     # The release begins here.
     response = httpx.get(f"{url}/v1/order-token", headers=headers, **options)
     headers |= {"Order-Token": response.json()["order_token"], "Idempotency-Key": "release"}
-    if is_superseded:
+    if has_later_release:
         for action in ("hold", "release"):
             network.run_command(action, "T1", "--as", network.buyer)
 
@@ -43,7 +43,7 @@ def test_delayed_release_does_not_override_a_later_conflict(network, is_supersed
         with kairn.MemberClient(f"http://127.0.0.1:{proxy.server_port}", token) as buyer:
             assert buyer.submit_trades([replace(trade, amount=99)])[0].status == "rejected"
         proxy.shutdown()
-    assert status_codes == [409] or (status_codes == [200] and not is_superseded)
+    assert status_codes == [200]
     network.run_command("operator", "resume")
     network.wait_for_batches(4)
     with network.connect_buyer() as buyer:

@@ -4,11 +4,8 @@ import re
 import shutil
 import signal
 
-import pytest
 from local_network import check_equal
 from msgspec.structs import replace
-
-import kairn
 
 STANDBY = "members/standby"
 
@@ -52,20 +49,14 @@ def queue_conflict_at_superseded_node(network):
     return standby_path
 
 
-def test_failback_holds_a_released_trade_only_on_request(network):
-    standby_path = queue_conflict_at_superseded_node(network)
-    result = network.run_process("promote", "--as", network.buyer)
-    assert result.returncode == 1 and '"T1"' in result.stderr, result.stderr
+def test_failback_holds_a_released_trade_only_after_a_new_submission(network):
+    queue_conflict_at_superseded_node(network)
+    network.run_command("promote", "--as", network.buyer)
     with network.connect_buyer() as buyer:
-        with pytest.raises(kairn.ApiError, match="conflicts_with_release"):
-            buyer.promote_node()
+        network.wait_for_check(lambda: check_equal("the outbox", buyer.list_queued_trades(), []))
         assert not buyer.get_trade("T1").pending.is_held
-        network.run_command("release", "T1", "--config", standby_path)
-        network.run_command("promote", "--hold-released", "--as", network.buyer)
-        network.wait_for_check(
-            lambda: check_equal("is_held", buyer.get_trade("T1").pending.is_held, True)
-        )
-        buyer.promote_node(holds_released_trades=True)
+        [result] = buyer.submit_trades([replace(network.create_trade("T1"), amount=99)])
+        assert result.is_counterparty_trade_held
 
 
 def test_earlier_release_does_not_strip_the_flag_of_a_later_conflict(network):

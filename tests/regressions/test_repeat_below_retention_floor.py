@@ -59,16 +59,18 @@ def test_rows_of_one_request_get_their_own_answers(network, monkeypatch):
         results = buyer.submit_trades(rows, holds_conflicts=False)
         assert [it.status for it in results] == ["accepted", "rejected", "duplicate", "rejected"]
         assert not buyer.get_trade("T1", trade.trade_date).pending.is_held
-    # The outbox would send the row when no request waits to hold the trade.
     network.crash_nodes(*network.replicas)
-    assert network.queue_trade(replace(trade, amount=1)) == "unknown"
+    assert network.queue_trade(replace(trade, amount=1)) == "queued"
 
 
-def test_rejection_of_a_settled_trade_says_that_it_may_have_settled(network, monkeypatch):
+def test_repeat_of_a_settled_trade_is_a_duplicate_and_another_rejection_names_the_risk(
+    network, monkeypatch
+):
     trade = roll_trade(network, monkeypatch, 6)
     settle_trade(network, trade)
     with network.connect_member(network.seller) as seller:
-        [result] = seller.submit_trades([trade])
+        repeat, result = seller.submit_trades([trade, replace(trade, trade_id="T2")])
+    assert repeat.status == "duplicate", repeat
     assert result.status == "rejected" and "may have settled" in result.reason, result
 
 

@@ -21,8 +21,8 @@ def test_node_that_starts_during_an_outage_queues_a_trade(network):
     network.crash_nodes(network.buyer_node)
     network.start_nodes(network.buyer_node)
     with network.connect_buyer() as buyer:
-        queued_trades = network.wait_for_check(buyer.list_queued_trades)
-        assert [trade.trade_id for trade in queued_trades] == ["T1", "T2"]
+        network.wait_for_check(buyer.list_queued_trades)
+        assert [trade.trade_id for trade in buyer.list_queued_trades()] == ["T1", "T2"]
         network.start_nodes(*network.replicas)
         network.wait_for_member(network.buyer)
         network.wait_for_check(lambda: check_equal("the outbox", buyer.list_queued_trades(), []))

@@ -1,11 +1,9 @@
-"""The node cannot tell whether a conflicting row or the release of its trade came first."""
+"""A conflicting row is repeated after the release of its trade, or after a restart."""
 
 import pytest
 from local_network import check_equal
 from msgspec.structs import replace
 from submission_proxy import submit_through_proxy
-
-import kairn
 
 # More than 2^19, and fewer than the 2^22 releases that the node records.
 LARGE_TRADE_COUNT = 530_000
@@ -47,9 +45,9 @@ def test_retry_across_a_restart_neither_undoes_a_release_nor_drops_its_conflict(
             network.run_command("release", "T0", "--as", network.buyer)
         restart_buyer(network)
 
-    with pytest.raises(kairn.OutcomeUnknownError, match=r'"T0" of .* may not be held'):
-        submit_through_proxy(network, [conflict], handle_first_attempt)
-    check_hold(network, "T0", False)
+    [result] = submit_through_proxy(network, [conflict], handle_first_attempt)
+    assert result.is_counterparty_trade_held != is_release_later
+    check_hold(network, "T0", not is_release_later)
     with network.connect_buyer() as buyer:
         assert buyer.submit_trades([conflict])[0].is_counterparty_trade_held
 

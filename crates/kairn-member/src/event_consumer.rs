@@ -16,6 +16,7 @@ use crate::{
     continuity::{find_current_index, find_signer_change},
     finality_reports::VerificationSender,
     liveness::record_probes,
+    outbox::adopt_expired_rows,
     rebuild::Rebuilder,
 };
 
@@ -92,6 +93,7 @@ pub(crate) async fn consume_events(
                 outbox.retry_deferred_rows(now);
             }
         });
+        adopt_expired_rows(context, &recorded).await;
         let previous_batch = context.progress.send_replace(progress).settled_batch;
         assert!(
             previous_batch <= settled_batch,

@@ -10,11 +10,18 @@ const ROW_COUNT: u64 = 2_000_000;
 const ROWS_PER_REQUEST: u64 = 1000;
 
 fn create_trade(index: u64) -> NewTrade {
-    let (counterparty, instrument) = (MemberId(1 + index as u16 % 319), AssetId(1 + index as u32 % 9000));
+    let (counterparty, instrument) =
+        (MemberId(1 + index as u16 % 319), AssetId(1 + index as u32 % 9000));
     NewTrade {
         trade_date: TradeDate(20_000),
         trade_id: TradeId::new(format!("529900T8BM49AURSDO55{index:016}").as_bytes()).unwrap(),
-        terms: TradeTerms { side: Side::Buy, counterparty, instrument, quantity: 500, amount: 5_000_000 },
+        terms: TradeTerms {
+            side: Side::Buy,
+            counterparty,
+            instrument,
+            quantity: 500,
+            amount: 5_000_000,
+        },
     }
 }
 
@@ -47,7 +54,12 @@ fn measure_case(name: &str, has_notices: bool, is_outage: bool) {
     let mut state = OutboxState::new(member, order.clone(), RecoveredRecords::default(), 0..0);
     let (network_id, key) = (NetworkId([0; 32]), SecretKey::from_seed([1; 32]));
     order.record_claim(NodeEpoch(1), false);
-    state.activate(Signer { network_id, member, key, history_epoch: HistoryEpochId(0) }, NodeEpoch(1), 0, now);
+    state.activate(
+        Signer { network_id, member, key, history_epoch: HistoryEpochId(0) },
+        NodeEpoch(1),
+        0,
+        now,
+    );
     let (mut elapsed, mut byte_count, start_bytes) = (Duration::ZERO, 0, read_resident_bytes());
     for first in (0..ROW_COUNT).step_by(ROWS_PER_REQUEST as usize) {
         let trades = Vec::from_iter((first..first + ROWS_PER_REQUEST).map(create_trade));
@@ -65,8 +77,11 @@ fn measure_case(name: &str, has_notices: bool, is_outage: bool) {
             byte_count += answer_groups(&mut state, now);
             now += Duration::from_millis(1);
         }
-        byte_count += state.take_records().records.iter().map(|it| it.encode_bytes().len()).sum::<usize>();
-        state.take_unchecked_ids(u64::MAX, usize::MAX).inspect(|_| state.handle_booked_trades(Vec::new(), now));
+        byte_count +=
+            state.take_records().records.iter().map(|it| it.encode_bytes().len()).sum::<usize>();
+        state
+            .take_unchecked_ids(u64::MAX, usize::MAX)
+            .inspect(|_| state.handle_booked_trades(Vec::new(), now));
         elapsed += start.elapsed();
     }
     println!(

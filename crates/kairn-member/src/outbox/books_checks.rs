@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kairn_outbox::{ExpiredRow, KnownTrade, NewTrade};
 use kairn_protocol::{
-    Command, TradeAck, TradeDate, TradeId, TradeInstruction, TradeReference, TradeRejection,
+    Command, NodeEpoch, RecordedCommand, TradeAck, TradeDate, TradeId, TradeInstruction,
+    TradeReference, TradeRejection,
 };
 use tokio::time::{Instant, sleep};
 
@@ -61,8 +62,11 @@ async fn check_waiting_rows(context: &Context) {
     }
 }
 
-/// Returns the row's result, and the trade that it disputes, if any.
-fn decide_expired_row(books: &Books, expired: &ExpiredRow) -> (TradeAck, Option<TradeReference>) {
+/// Returns the row's result, and the hold or dispute that the ledger lacks for it, if any.
+fn decide_expired_row(
+    books: &Books,
+    expired: &ExpiredRow,
+) -> (TradeAck, Option<(TradeReference, TradeInstruction)>) {
     let NewTrade { trade_date, trade_id, .. } = expired.row.trade;
     let pending = find_pending_trade(books, (trade_date, trade_id));
     let is_pending = pending.is_some();
@@ -70,22 +74,52 @@ fn decide_expired_row(books: &Books, expired: &ExpiredRow) -> (TradeAck, Option<
         let mut trades = books.list_late_trades(trade_id.compute_key()).into_iter();
         Some(convert_trade(books, trades.find(|it| it.trade.trade_date == trade_date)?.trade))
     };
+    let find_missing_item = |number, instruction| {
+        let mut record = books.get_instruction_record(number);
+        record.apply_instruction(instruction, expired.version);
+        (is_pending && record != books.get_instruction_record(number))
+            .then_some((TradeReference::Number(number), instruction))
+    };
     match pending.or_else(find_final_trade).filter(|known| known.number < expired.end_number) {
         Some(known) if !known.has_terms_of(&expired.row) => {
-            let is_disputed = is_pending && known.is_disputed_by(&expired.row);
-            let reference = is_disputed.then_some(TradeReference::Number(known.number));
-            (TradeAck::Rejected(TradeRejection::ConflictingTerms), reference)
+            let item = find_missing_item(known.number, TradeInstruction::Dispute);
+            (
+                TradeAck::Rejected(TradeRejection::ConflictingTerms),
+                item.filter(|_| known.is_disputed_by(&expired.row)),
+            )
         }
         // Only the ledger can record a match. Without it, the trade cannot settle.
-        Some(known) if !known.awaits_match => (TradeAck::Duplicate(known.number), None),
+        Some(known) if !known.awaits_match => {
+            let item = find_missing_item(known.number, TradeInstruction::Hold);
+            (TradeAck::Duplicate(known.number), item.filter(|_| expired.row.is_held))
+        }
         _ => (TradeAck::Rejected(TradeRejection::DateOutsideWindow), None),
     }
 }
 
-/// The ledger compares such a row with no trade, although a pending trade with its id can still settle.
+/// Keeps the rows among `recorded` for which another process has yet to hold a trade, so that this node does so if it
+/// takes over. The books must have applied `recorded`.
+pub(crate) async fn adopt_expired_rows(context: &Context, recorded: &[RecordedCommand]) {
+    let role = context.role.get_state();
+    let is_own =
+        |sequence| role.check_active().is_ok() && NodeEpoch::from_sequence(sequence) == role.epoch;
+    for recorded in recorded.iter().filter(|it| !is_own(it.command.sequence)) {
+        let mut rows = ExpiredRow::list_recorded(recorded);
+        if !rows.is_empty() {
+            let books = context.books.read().await;
+            rows.retain(|row| decide_expired_row(&books, row).1.is_some());
+            context.outbox.update(|state| {
+                rows.into_iter()
+                    .for_each(|row| state.adopt_expired_row(row, recorded.command.sequence));
+            });
+        }
+    }
+}
+
+/// The ledger compares such a row with no trade, although a pending trade with its id can still settle. A node that is
+/// not active keeps the row until the books show its hold.
 async fn answer_expired_rows(context: &Context) -> Result<(), MemberError> {
     loop {
-        context.wait_until_acting().await;
         let rows = context.outbox.update(|state| state.list_expired_rows(ROWS_PER_READ));
         if rows.is_empty() {
             context.outbox.rows_expired.notified().await;
@@ -95,26 +129,27 @@ async fn answer_expired_rows(context: &Context) -> Result<(), MemberError> {
         let decide_rows = |books: &Books| {
             Vec::from_iter(rows.into_iter().map(|row| (decide_expired_row(books, &row), row)))
         };
-        let (mut instructions, mut results) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for ((ack, disputed), expired) in context.read_books(decide_rows).await {
-            let item = match ack {
-                TradeAck::Duplicate(number) if expired.row.is_held => {
-                    Some((TradeReference::Number(number), TradeInstruction::Hold))
+        let (mut instructed, mut results) = (BTreeMap::<_, (Vec<_>, Vec<_>)>::new(), Vec::new());
+        for ((ack, item), expired) in context.read_books(decide_rows).await {
+            match item {
+                Some(item) => {
+                    instructed.entry(expired.version).or_default().extend([(item, (expired, ack))])
                 }
-                _ => disputed.map(|trade| (trade, TradeInstruction::Dispute)),
-            };
-            item.into_iter()
-                .for_each(|item| instructions.entry(expired.version).or_default().push(item));
-            results.push((expired, ack));
+                None => results.push((expired, ack)),
+            }
         }
-        let mut has_applied = true;
-        for (version, items) in instructions {
-            let command = Command::InstructTrades(items);
-            has_applied &= context.send_versioned_command(command, None, version).await?;
+        let mut is_finished = true;
+        for (version, (items, rows)) in instructed {
+            match context
+                .send_versioned_command(Command::InstructTrades(items), None, version)
+                .await?
+            {
+                true => results.extend(rows),
+                false => is_finished = false,
+            }
         }
-        if has_applied {
-            context.outbox.update(|state| state.finish_expired_rows(results, Instant::now()));
-        } else {
+        context.outbox.update(|state| state.finish_expired_rows(results, Instant::now()));
+        if !is_finished {
             sleep(CHECK_INTERVAL).await;
         }
     }

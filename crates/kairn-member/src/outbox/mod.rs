@@ -6,7 +6,7 @@ mod files;
 mod handle;
 mod sender;
 
-pub(crate) use books_checks::compare_rows_with_books;
+pub(crate) use books_checks::{adopt_expired_rows, compare_rows_with_books};
 pub(crate) use files::OutboxFiles;
 pub use handle::{Delay, MAX_QUEUED_TRADES, Outbox, OutboxStatus};
 pub(crate) use sender::{send_commands, watch_delays};

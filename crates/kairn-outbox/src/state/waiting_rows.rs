@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    Command, CommandFields, InstructionOutcome, Receipt, RequestVersion, SignedCommand, TradeAck,
-    TradeDate, TradeId, TradeInstruction, TradeNumber, TradeReference, TradeRejection,
-    limits::MAX_COMMAND_ITEMS,
+    Command, CommandFields, InstructionOutcome, Outcome, Receipt, RecordedCommand, RequestVersion,
+    RowResult, SignedCommand, TradeAck, TradeDate, TradeId, TradeInstruction, TradeNumber,
+    TradeReference, TradeRejection, limits::MAX_COMMAND_ITEMS,
 };
 use tokio::time::Instant;
 
@@ -20,7 +20,7 @@ use crate::{
     control_stream::CommandRequest,
     effect::{Answers, Effect},
     known_trades::KnownTrade,
-    row::{IdHash, NewRow},
+    row::{IdHash, NewRow, list_group_rows},
     row_table::{RowHandle, RowPhase},
 };
 
@@ -30,7 +30,23 @@ pub struct ExpiredRow {
     pub version: RequestVersion,
     /// A rejected row leaves its id free, so it concerns no trade from this number on.
     pub end_number: TradeNumber,
-    handle: RowHandle,
+    /// `None` for a row of another process.
+    handle: Option<RowHandle>,
+}
+
+impl ExpiredRow {
+    /// Returns the rows of `recorded` whose date the ledger has rejected.
+    pub fn list_recorded(recorded: &RecordedCommand) -> Vec<Self> {
+        let Outcome::Applied(Receipt::Rows(results)) = &recorded.outcome else { return Vec::new() };
+        let is_expired =
+            |result: &_| *result == Ok(RowResult::Rejected(TradeRejection::DateOutsideWindow));
+        let command =
+            results.iter().any(|it| is_expired(&it)).then(|| recorded.command.decode_command());
+        let Some(Ok(Command::SubmitRows(group))) = command else { return Vec::new() };
+        let rows = list_group_rows(&group).zip(results.iter()).filter(|(_, it)| is_expired(it));
+        let (rows, end_number) = (rows.filter_map(|(row, _)| row?.ok()), results.first_number);
+        rows.map(|(row, version)| Self { row, version, end_number, handle: None }).collect()
+    }
 }
 
 impl OutboxState {
@@ -159,6 +175,18 @@ impl OutboxState {
         self.effects.push(Effect::Answer(answers));
     }
 
+    /// Takes a row of [`ExpiredRow::list_recorded`] that disputes a pending trade, in case its own process crashes before
+    /// it has sent the dispute. The ledger has its id, so sending it again could add no trade.
+    pub fn adopt_expired_row(&mut self, expired: ExpiredRow, sequence: u64) {
+        let row = (IdHash::from_id(&expired.row.trade.trade_id), expired.row);
+        if self.rows.find_equal_row(row.0, &row.1).is_none()
+            && let Some(handle) = self.add_row(row, (expired.version, sequence), None)
+            && self.rows.get_row(handle).is_some_and(|row| row.phase == RowPhase::Queued)
+        {
+            self.mark_expired(handle, expired.end_number);
+        }
+    }
+
     pub(super) fn mark_expired(&mut self, handle: RowHandle, next_number: TradeNumber) {
         let Some(row) = self.rows.get_row_mut(handle) else { return };
         row.phase = RowPhase::Expired;
@@ -175,7 +203,12 @@ impl OutboxState {
         }
         let rows = self.expired_rows.iter().take(max_count).filter_map(|&(handle, end_number)| {
             let row = self.rows.get_row(handle)?;
-            Some(ExpiredRow { row: row.row.clone(), version: row.version, end_number, handle })
+            Some(ExpiredRow {
+                row: row.row.clone(),
+                version: row.version,
+                end_number,
+                handle: Some(handle),
+            })
         });
         rows.collect()
     }
@@ -184,7 +217,9 @@ impl OutboxState {
     pub fn finish_expired_rows(&mut self, results: Vec<(ExpiredRow, TradeAck)>, now: Instant) {
         let mut answers = Answers::default();
         for (ExpiredRow { handle, version, .. }, ack) in results {
-            if self.rows.get_row(handle).is_some_and(|row| row.version == version) {
+            if let Some(handle) = handle
+                && self.rows.get_row(handle).is_some_and(|row| row.version == version)
+            {
                 self.finish_row(handle, Some(ack), &mut answers, now);
             }
         }

@@ -1,4 +1,4 @@
-"""A standby takes over while the active node handles a listed cancellation of a queued trade."""
+"""A standby takes over while the active node handles a listed hold of a queued trade."""
 
 import threading
 import time
@@ -14,7 +14,7 @@ THREAD_COUNT = 8
 
 
 @pytest.mark.parametrize("has_takeover", [True, False])
-def test_cancellation_during_a_takeover_reports_no_queued_trade_as_absent(network, has_takeover):
+def test_hold_during_a_takeover_reports_no_queued_trade_as_absent(network, has_takeover):
     copy_node(network, "data*")
     network.set_option(SECOND_NODE, "standby", "true")
     network.start_nodes(SECOND_NODE)
@@ -23,17 +23,17 @@ def test_cancellation_during_a_takeover_reports_no_queued_trade_as_absent(networ
     address, token_path = network.read_buyer_api()
     headers = {"Authorization": f"Bearer {token_path.read_text().strip()}"}
     options = {"headers": headers, "trust_env": False, "timeout": 60}
-    # The full batch stays open without a pause, in which a cancellation would withdraw the row.
+    # The full batch stays open.
     next_close = datetime.now(UTC) + timedelta(minutes=10)
     network.run_command("operator", "schedule", f"--first-close={next_close:%Y-%m-%dT%H:%M:%SZ}")
     assert network.submit_trade(network.create_trade("FIRST")) == "accepted"
     trade = network.create_trade("T")
     assert network.queue_trade(trade) == "queued"
     reference = {"trade_id": trade.trade_id, "trade_date": str(trade.trade_date)}
-    body = {"instruction": "cancel", "trades": [reference]}
+    body = {"instruction": "hold", "trades": [reference]}
     is_finished, is_reported_absent = threading.Event(), threading.Event()
 
-    def repeat_cancellation():
+    def repeat_hold():
         while not is_finished.is_set():
             if "no such pending trade" in client.post("instructions", json=body).text:
                 is_reported_absent.set()
@@ -42,7 +42,7 @@ def test_cancellation_during_a_takeover_reports_no_queued_trade_as_absent(networ
         httpx.Client(base_url=f"http://{address}/v1", **options) as client,
         ThreadPoolExecutor(THREAD_COUNT) as executor,
     ):
-        futures = [executor.submit(repeat_cancellation) for _ in range(THREAD_COUNT)]
+        futures = [executor.submit(repeat_hold) for _ in range(THREAD_COUNT)]
         try:
             for _ in range(ATTEMPT_COUNT if has_takeover else 5):
                 for name in ("second", network.buyer):
