@@ -26,4 +26,7 @@ def test_node_that_starts_during_an_outage_queues_a_trade(network):
         network.start_nodes(*network.replicas)
         network.wait_for_member(network.buyer)
         network.wait_for_check(lambda: check_equal("the outbox", buyer.list_queued_trades(), []))
-        assert buyer.wait_for_settlement("T2").status == "settled"
+        assert (
+            buyer.wait_for_settlement("T2", network.create_trade("T2").trade_date).status
+            == "settled"
+        )
