@@ -348,12 +348,17 @@ async fn replica_with_a_slow_close_acknowledges_until_a_limit_depends_on_that_cl
     let follower = fixture.find_follower().await;
     let delay_ms = install_settlement_delay(&mut fixture, &[follower]).await;
     let leader = fixture.find_leader().await;
-    let last_settled = fixture.get_status(leader).await.unwrap().pipeline.last_settled;
-    fixture.wait_for_batch(leader, last_settled.next()).await;
-    // The first trade's batch freezes and settles during one pause.
+    let parameters = Parameters {
+        batch_interval_ms: 20_000,
+        ..fixture.cluster.config.genesis.parameters.clone()
+    };
+    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    let first_close_ms = (fixture.cluster.wall_clock)() + 1_000;
+    fixture.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    // The first trade's batch, and no other, freezes and settles during one pause.
     let batch_id = fixture.purchase("first").await.batch_id();
     sleep_ms(100).await;
-    delay_ms.store(3_000, Relaxed);
+    delay_ms.store(10_000, Relaxed);
     fixture.wait_for_batch(leader, batch_id).await;
     delay_ms.store(0, Relaxed);
     fixture.purchase("within-limit").await;
@@ -361,5 +366,5 @@ async fn replica_with_a_slow_close_acknowledges_until_a_limit_depends_on_that_cl
     sleep_ms(50).await;
     let status = fixture.get_status(follower).await.unwrap();
     assert_eq!((status.accepted_trade_count, status.settled_trade_count), (2, 0));
-    fixture.check_settled(follower, BatchId(batch_id.0 + 6), 3).await;
+    fixture.check_settled(follower, batch_id, 3).await;
 }
