@@ -65,8 +65,6 @@ let close = adopt_decision(&batch, &backlog, &funding, decision, parallelism)?; 
 close.cash_transfers; close.shards[shard].{transfers, trade_changes, is_reused}; close.summaries; close.counts; close.iter_settled(..);
 close.decision;                                              // with the exclusions; the signed digest must cover its encoding
 backlog.apply(&batch, &close, parallelism);                  // after the signature, before the next of these calls
-
-explain_rolls(&member_funding, trades) -> Explanation        // pure; for the member's node, queries and the projection
 ```
 
 - Changes of cash, and the effect of a close's own transfers and draws on standing caps, need no note.

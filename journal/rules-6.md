@@ -35,7 +35,7 @@ row ──▶ accepted ──▶ unmatched ── match ──▶ | ──▶ pa
 **Calls and statements keep their types.** A call lists the batch's own trades that are not in it, and the earlier ones that join it. A statement keeps its rule: each trade that the batch
 accepted, or that is in `retried`, has settled unless `rolled` lists it. So the batch that accepts a parked trade lists it once, with its reason, and no later batch does. The member API's `settled` event, the daily
 statement and `kairn verify` then keep their meaning, and the books need no copy of the rules of eligibility. The first design let members derive the joined trades from the order of their events, and certified a digest
-of them. That saved about two bytes for each late trade, and would have changed every reader of a statement. Shortfalls leave the statement: the node computes them, and the exact reason, with `explain_rolls`.
+of them. That saved about two bytes for each late trade, and would have changed every reader of a statement. Shortfalls leave the statement: the node computes them, and the exact reason; see [books.md](books.md).
 
 ## Stages
 

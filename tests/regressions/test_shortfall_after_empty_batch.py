@@ -1,4 +1,4 @@
-"""A batch without any trade of the member overlaps the one in which its purchase rolled."""
+"""A batch without a new trade of the member overlaps the one in which its purchase rolled."""
 
 from local_network import check_equal
 
@@ -19,7 +19,9 @@ def test_shortfall_after_a_batch_without_the_members_trades(network):
         buyer.set_funding_enabled(False)
         batch_id = buyer.submit_trade(network.create_trade("T1")).batch_id
         network.wait_for_check(lambda: check_call(batch_id + 1), 20)
-        buyer.authorise_batch(batch_id, 1000)
+        # The second batch tries the purchase again, and so waits for an answer too.
+        for called_batch in (batch_id, batch_id + 1):
+            buyer.authorise_batch(called_batch, 1000)
         network.wait_for_check(lambda: check_settlement(batch_id + 1), 20)
         assert buyer.get_projection().assets[0].shortfall == 35
         shortfalls = {it.asset: it.amount for it in buyer.get_pending_page().shortfalls}

@@ -31,4 +31,4 @@ pub fn create_settlement_client(channel: Channel) -> SettlementClient<Channel> {
 }
 
 /// The largest checkpoint that a replica keeps for a member.
-pub const MAX_CHECKPOINT_BYTES: usize = 64 << 20;
+pub const MAX_CHECKPOINT_BYTES: usize = 1 << 30;

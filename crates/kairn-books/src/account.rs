@@ -185,25 +185,9 @@ pub(crate) struct Account {
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
     pub extension: AccountExtension,
-    /// Format 2 ends before it; see [`with_current`].
+    /// Format 2 lacks it, so the checkpoint stores it after the other fields.
     #[serde(skip)]
     pub current: CurrentAccount,
-}
-
-/// The encoding of a whole [`Account`].
-pub(crate) mod with_current {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(account: &Account, serializer: S) -> Result<S::Ok, S::Error> {
-        (account, &account.current).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Account, D::Error> {
-        Deserialize::deserialize(deserializer)
-            .map(|(account, current)| Account { current, ..account })
-    }
 }
 
 impl Account {

@@ -8,9 +8,9 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PendingTrade,
+    PendingTrade, TradeOutcome,
     key_index::KeyIndex,
-    legacy::carried::get_carried,
+    legacy::get_carried,
     net::{Net, NetTotals},
     outcomes::Outcomes,
     trade_table::TradeTable,
@@ -18,7 +18,7 @@ use crate::{
 
 /// The rolled trades, by the batch that acknowledged them. A clone shares them all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
+pub struct Backlog(pub(crate) Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
 
 /// Derived from the [`Backlog`] of the checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -76,8 +76,11 @@ impl Backlog {
     pub(crate) fn build_index(&self) -> KeyIndex {
         let mut index = KeyIndex::default();
         index.reserve(self.iter_tables().map(TradeTable::pending_count).sum());
-        for PendingTrade { trade, .. } in self.iter_pending() {
-            index.insert(trade.trade_id.compute_key(), trade.number);
+        for table in self.iter_tables() {
+            index.update_all(
+                table.iter_indexes(|_| true).map(|it| table.compute_entry(it)),
+                KeyIndex::insert,
+            );
         }
         index
     }
@@ -96,28 +99,30 @@ impl Backlog {
                 table.set_carried(index, false)
             });
         }
+        let is_final = |row: &&(_, _, TradeOutcome)| row.2.get_roll_reason().is_none();
+        let is_index_rebuilt =
+            2 * outcomes.earlier.iter().filter(is_final).count() > key_index.count_entries();
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = self.get_table_mut(rows[0].0).expect("the table was located");
+            if !is_index_rebuilt {
+                let entries = rows.iter().filter(is_final).map(|row| table.compute_entry(row.1));
+                key_index.update_all(entries, KeyIndex::remove);
+            }
             for (_, index, outcome) in rows {
                 table.set_outcome(*index, outcome.get_roll_reason());
-                if outcome.get_roll_reason().is_none() {
-                    key_index.remove(
-                        table.get_rows().get_id(*index).compute_key(),
-                        table.get_number(*index),
-                    );
-                }
             }
             table.compact();
             if table.pending_count() == 0 {
                 Arc::make_mut(&mut self.0).remove(&rows[0].0);
             }
         }
+        if is_index_rebuilt {
+            *key_index = self.build_index();
+        }
         key_index.shrink();
         key_index.reserve(outcomes.new_rolled.len());
-        for (index, _) in &outcomes.new_rolled {
-            let key = new_trades.get_rows().get_id(*index).compute_key();
-            key_index.insert(key, new_trades.get_number(*index));
-        }
+        let entries = outcomes.new_rolled.iter().map(|(index, _)| new_trades.compute_entry(*index));
+        key_index.update_all(entries, KeyIndex::insert);
         if !outcomes.new_rolled.is_empty() {
             new_trades.retain_rolled(&outcomes.new_rolled);
             Arc::make_mut(&mut self.0).insert(call.batch_id, Arc::new(new_trades));
@@ -139,27 +144,5 @@ impl Backlog {
                 update(table, index);
             }
         }
-    }
-}
-
-/// The encoding of a [`Backlog`] in a checkpoint, which also has the versions of the member's submissions.
-pub(crate) mod with_versions {
-    use kairn_protocol::RequestVersion;
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(backlog: &Backlog, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(backlog.0.iter().map(|(id, table)| (id, table, &table.versions)))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Backlog, D::Error> {
-        let tables: Vec<(BatchId, TradeTable, Vec<RequestVersion>)> =
-            Vec::deserialize(deserializer)?;
-        let tables = tables.into_iter().map(|(batch_id, mut table, versions)| {
-            table.versions = Arc::new(versions);
-            (batch_id, Arc::new(table))
-        });
-        Ok(Backlog(Arc::new(tables.collect())))
     }
 }

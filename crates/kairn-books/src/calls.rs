@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountChange, Books, BooksError, FrozenBatch, TradeOutcome,
-    legacy::carried::get_carried,
+    legacy::get_carried,
     net::{Net, NetTotals},
     outcomes::Outcomes,
 };

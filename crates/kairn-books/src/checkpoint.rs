@@ -3,14 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, Rules, TradeDate,
-    TradeNumber,
+    BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, RequestVersion,
+    Rules, TradeDate, TradeNumber,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    Backlog, account::Account, calls::CancelledJoin, explanation::Cover, late_trades::LateTrades,
-    legacy::EarlyRequests, trade_table::MatchState,
+    Backlog,
+    account::Account,
+    calls::CancelledJoin,
+    explanation::Cover,
+    late_trades::LateTrades,
+    legacy::EarlyRequests,
+    trade_table::{MatchState, TradeTable},
 };
 use crate::signers::SignerHistory;
 
@@ -26,9 +31,9 @@ pub struct Checkpoint {
     pub signers: SignerHistory,
     /// The date of the close of `settled_batch`.
     pub date: TradeDate,
-    #[serde(with = "crate::backlog::with_versions")]
+    #[serde(serialize_with = "serialize_backlog", deserialize_with = "deserialize_backlog")]
     pub backlog: Backlog,
-    #[serde(with = "crate::account::with_current")]
+    #[serde(serialize_with = "serialize_account", deserialize_with = "deserialize_account")]
     pub(crate) account: Account,
     pub extension: CheckpointExtension,
 }
@@ -108,4 +113,29 @@ impl Checkpoint {
             }
         }
     }
+}
+
+/// Unlike a date's opening, the checkpoint has the versions of the member's submissions.
+fn serialize_backlog<S: Serializer>(backlog: &Backlog, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(backlog.0.iter().map(|(id, table)| (id, table, &table.versions)))
+}
+
+fn deserialize_backlog<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Backlog, D::Error> {
+    let tables: Vec<(BatchId, TradeTable, Vec<RequestVersion>)> = Vec::deserialize(deserializer)?;
+    let tables = tables.into_iter().map(|(batch_id, mut table, versions)| {
+        table.versions = Arc::new(versions);
+        (batch_id, Arc::new(table))
+    });
+    Ok(Backlog(Arc::new(tables.collect())))
+}
+
+fn serialize_account<S: Serializer>(account: &Account, serializer: S) -> Result<S::Ok, S::Error> {
+    (account, &account.current).serialize(serializer)
+}
+
+fn deserialize_account<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Account, D::Error> {
+    Deserialize::deserialize(deserializer).map(|(mut account, current): (Account, _)| {
+        account.current = current;
+        account
+    })
 }

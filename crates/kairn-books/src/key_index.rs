@@ -24,6 +24,27 @@ impl KeyIndex {
         self.entries.insert_unique(hash, (hash, number), |entry| entry.0);
     }
 
+    /// It hashes several keys first, so that the cache misses of their entries overlap.
+    pub fn update_all(
+        &mut self,
+        mut entries: impl Iterator<Item = (TradeKey, TradeNumber)>,
+        update: impl Fn(&mut Self, TradeKey, TradeNumber),
+    ) {
+        const CHUNK_LENGTH: usize = 256;
+        let mut chunk = Vec::new();
+        loop {
+            chunk.extend(entries.by_ref().take(CHUNK_LENGTH));
+            if chunk.is_empty() {
+                return;
+            }
+            chunk.drain(..).for_each(|(key, number)| update(self, key, number));
+        }
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
     #[inline]
     pub fn remove(&mut self, key: TradeKey, number: TradeNumber) {
         let hash = self.hasher.hash_one(key.0);

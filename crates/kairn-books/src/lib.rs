@@ -60,7 +60,7 @@ use kairn_protocol::{
 };
 pub use late_trades::LateTrade;
 pub use legacy::{
-    CarriedRecord, CheckpointFormat2, FinishedRequest, POLICY_HOLD_KEY, carried::get_carried,
+    CarriedRecord, CheckpointFormat2, FinishedRequest, POLICY_HOLD_KEY, get_carried,
     to_final_result,
 };
 pub use net::add_positions;

@@ -4,10 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{BatchId, CertifiedStatement, FundingCall, RollReason, Statement};
 
-use crate::{
-    BookedTrade, Books,
-    trade_table::{Rows, TradeTable},
-};
+use crate::{BookedTrade, trade_table::Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TradeOutcome {
@@ -71,17 +68,4 @@ pub(crate) struct Outcomes {
     /// The retried and cancelled trades, with the batch that acknowledged each.
     pub(crate) earlier: Vec<(BatchId, usize, TradeOutcome)>,
     pub(crate) new_rolled: Vec<(usize, RollReason)>,
-}
-
-impl Books {
-    /// Returns the table and the index of each of `outcomes.earlier`, which the backlog has not taken yet.
-    pub(crate) fn iter_earlier_outcomes<'a>(
-        &'a self,
-        outcomes: &'a Outcomes,
-    ) -> impl Iterator<Item = (&'a TradeTable, usize, TradeOutcome)> {
-        outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
-            let table = self.get_table(rows[0].0).expect("the table was located");
-            rows.iter().map(move |&(_, index, outcome)| (table, index, outcome))
-        })
-    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BlockHasher, OptionalTerms, RequestVersion, RollReason, TaggedFields, TradeDate, TradeId,
-    TradeNumber, TradeTerms, decode, encode_into,
+    TradeKey, TradeNumber, TradeTerms, decode, encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -138,7 +138,7 @@ impl Rows {
     }
 
     #[inline]
-    pub(crate) fn get_id(&self, index: usize) -> TradeId {
+    fn get_id(&self, index: usize) -> TradeId {
         TradeId::new(self.split_id_bytes(index).0).expect("the table holds valid trade ids")
     }
 
@@ -323,6 +323,12 @@ impl TradeTable {
             is_own_submission: self.is_own_submission(index),
             is_unmatched: state.match_state.is_unmatched(),
         }
+    }
+
+    /// Returns the trade's entry in a [`crate::key_index::KeyIndex`].
+    #[inline]
+    pub fn compute_entry(&self, index: usize) -> (TradeKey, TradeNumber) {
+        (self.rows.get_id(index).compute_key(), self.get_number(index))
     }
 
     pub fn share_rows(&self) -> Arc<Rows> {

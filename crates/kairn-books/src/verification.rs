@@ -14,7 +14,7 @@ use super::{
     add_positions, advance_to,
     backlog::{BacklogNets, get_waiting_payment, is_shortage},
     explanation::{Cover, get_batch_cap},
-    legacy::carried::get_carried,
+    legacy::get_carried,
     outcomes::{Outcomes, TradeOutcome},
 };
 
@@ -66,6 +66,17 @@ pub(crate) struct VerifiedBatch {
 }
 
 impl Books {
+    /// Returns the table and the index of each of `outcomes.earlier`, which the backlog has not taken yet.
+    pub(crate) fn iter_earlier_outcomes<'a>(
+        &'a self,
+        outcomes: &'a Outcomes,
+    ) -> impl Iterator<Item = (&'a TradeTable, usize, TradeOutcome)> {
+        outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
+            let table = self.get_table(rows[0].0).expect("the table was located");
+            rows.iter().map(move |&(_, index, outcome)| (table, index, outcome))
+        })
+    }
+
     pub(crate) fn verify_batch(
         &self,
         certified: &CertifiedStatement,

@@ -15,6 +15,8 @@ use crate::Client;
 const COPY_COUNT: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each this many bytes extend [`STORE_TIMEOUT`] by a second.
+const MIN_BYTES_PER_SECOND: usize = 4 << 20;
 const LOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
@@ -26,13 +28,13 @@ impl Client {
             CheckpointPiece { bytes: checkpoint.slice(start..end), is_last: end == length }
         });
         let (pieces, mut stored_count) = (pieces.collect::<Vec<_>>(), 0);
+        let timeout = STORE_TIMEOUT + Duration::from_secs((length / MIN_BYTES_PER_SECOND) as u64);
         for replica in servers.rank_replicas() {
             if stored_count == COPY_COUNT || length > MAX_CHECKPOINT_BYTES {
                 break;
             }
             let mut client = CheckpointsClient::new(servers.create_channel(&replica));
-            let call =
-                tokio::time::timeout(STORE_TIMEOUT, client.store(stream::iter(pieces.clone())));
+            let call = tokio::time::timeout(timeout, client.store(stream::iter(pieces.clone())));
             stored_count += usize::from(matches!(call.await, Ok(Ok(_))));
         }
         stored_count

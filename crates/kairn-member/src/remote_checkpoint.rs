@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kairn_api::MAX_CHECKPOINT_BYTES;
 use kairn_client::Client;
 use kairn_protocol::{
-    BatchId, Digest, Signature, count_encoded_bytes, decode, decode_next, encode,
+    BatchId, Digest, Signature, count_encoded_bytes, decode, decode_next, encode, encode_into,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,6 +27,7 @@ use crate::{
 /// the most that a node with an empty disk reads, unless the books are larger.
 const COPY_INTERVAL_BATCHES: u64 = 30;
 const COPY_INTERVAL_BYTES: u64 = 16 << 20;
+const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
 fn compute_digest(client: &Client, version: u32, encoded_checkpoint: &[u8]) -> Digest {
     let header = encode(&(client.network_id(), version));
@@ -73,13 +74,17 @@ impl CheckpointUploader {
             let client = context.client.clone();
             let sign = move || {
                 // Encoding a large backlog only to discard it would double the peak memory.
-                if count_encoded_bytes(&checkpoint) > MAX_CHECKPOINT_BYTES {
+                let length = SIGNATURE_BYTES + count_encoded_bytes(&checkpoint);
+                if length > MAX_CHECKPOINT_BYTES {
                     return None;
                 }
-                let encoded = encode(&checkpoint);
+                let mut copy = Vec::with_capacity(length);
+                copy.resize(SIGNATURE_BYTES, 0);
+                encode_into(&checkpoint, &mut copy);
                 let version = get_checkpoint_file().format.version;
-                let signature = client.key().sign(&compute_digest(&client, version, &encoded));
-                Some(Bytes::from([encode(&signature), encoded].concat()))
+                let digest = compute_digest(&client, version, &copy[SIGNATURE_BYTES..]);
+                copy[..SIGNATURE_BYTES].copy_from_slice(&encode(&client.key().sign(&digest)));
+                Some(Bytes::from(copy))
             };
             let Some(copy) = context.disk.environment.run_blocking(sign).await else {
                 tracing::warn!(member = %context.member, "the checkpoint is too large for the replicas");

@@ -30,48 +30,45 @@ struct Totals {
     quantity: i128,
 }
 
+impl Totals {
+    fn add_terms(self, terms: &TradeTerms) -> Self {
+        let (amount, quantity) = (i128::from(terms.amount), i128::from(terms.quantity));
+        Self { amount: self.amount + amount, quantity: self.quantity + quantity }
+    }
+}
+
 /// The waiting purchases, or the sales, of one instrument.
 #[derive(Default)]
 struct SideTrades {
     totals: Totals,
-    /// The sum of the trades that the last close tried, and the sums of some sets of those.
+    /// Of the trades that the last close tried.
     tried_totals: Totals,
-    sets: Vec<Totals>,
+    tried_count: usize,
 }
 
-impl SideTrades {
-    fn add_trade(&mut self, terms: &TradeTerms, is_tried: bool) {
-        let add_terms = |Totals { amount, quantity }| Totals {
-            amount: amount + i128::from(terms.amount),
-            quantity: quantity + i128::from(terms.quantity),
-        };
-        self.totals = add_terms(self.totals);
-        if !is_tried {
-            return;
+/// Returns the sums of some sets of `trades` that have `side`.
+fn list_sets(trades: &[&TradeTerms], side: Side) -> Vec<Totals> {
+    let mut sets = Vec::<Totals>::new();
+    for terms in trades.iter().filter(|terms| terms.side == side) {
+        if sets.len() < MAX_COMBINED_SETS {
+            (0..sets.len()).for_each(|index| sets.push(sets[index].add_terms(terms)));
         }
-        self.tried_totals = add_terms(self.tried_totals);
-        if self.sets.len() < MAX_COMBINED_SETS {
-            (0..self.sets.len()).for_each(|index| self.sets.push(add_terms(self.sets[index])));
-        }
-        if self.sets.len() < MAX_TRADE_SETS {
-            self.sets.push(add_terms(Totals::default()));
-        }
+        sets.push(Totals::default().add_terms(terms));
     }
+    sets.truncate(MAX_TRADE_SETS);
+    sets
 }
 
-/// Returns whether `cover` pays for all tried `purchases` with all tried `sales`, or for some of each.
-fn has_covered_chain([purchases, sales]: &[SideTrades; 2], cover: Totals) -> bool {
+/// Returns whether `cover` pays for all tried purchases of an instrument with all its tried sales, or for some of
+/// each among the `oldest`.
+fn has_covered_chain(sides: &[SideTrades; 2], oldest: &[&TradeTerms], cover: Totals) -> bool {
     let is_covered = |bought: &Totals, sold: &Totals| {
         bought.amount - sold.amount <= cover.amount
             && sold.quantity - bought.quantity <= cover.quantity
     };
-    !purchases.sets.is_empty()
-        && !sales.sets.is_empty()
-        && (is_covered(&purchases.tried_totals, &sales.tried_totals)
-            || purchases
-                .sets
-                .iter()
-                .any(|bought| sales.sets.iter().any(|sold| is_covered(bought, sold))))
+    let [purchases, sales] = [Side::Buy, Side::Sell].map(|side| list_sets(oldest, side));
+    is_covered(&sides[0].tried_totals, &sides[1].tried_totals)
+        || purchases.iter().any(|bought| sales.iter().any(|sold| is_covered(bought, sold)))
 }
 
 /// Returns what `cover` lacks for `trades`, which are eligible and have rolled, oldest first. Each comes with
@@ -84,14 +81,20 @@ pub(crate) fn explain_rolls<'a>(
     trades: impl Iterator<Item = (&'a TradeTerms, RollReason, bool)>,
 ) -> Shortfalls {
     let mut instruments = FxHashMap::<AssetId, [SideTrades; 2]>::default();
-    let mut is_short = false;
+    let (mut is_short, mut oldest) = (false, Vec::<&TradeTerms>::new());
     for (terms, reason, is_tried) in trades {
         is_short |= reason.is_own_shortage();
         if reason.is_own_shortage()
             || (!cover.is_readmission_enabled && reason.is_counterparty_shortage())
         {
             let sides = instruments.entry(terms.instrument).or_default();
-            sides[usize::from(terms.side == Side::Sell)].add_trade(terms, is_tried);
+            let side = &mut sides[usize::from(terms.side == Side::Sell)];
+            side.totals = side.totals.add_terms(terms);
+            if is_tried {
+                side.tried_totals = side.tried_totals.add_terms(terms);
+                side.tried_count += 1;
+                oldest.extend((side.tried_count <= MAX_TRADE_SETS).then_some(terms));
+            }
         }
     }
     let mut shortfalls = Shortfalls::default();
@@ -99,12 +102,22 @@ pub(crate) fn explain_rolls<'a>(
         return shortfalls;
     }
     let cash_cover = cover.get_amount(AssetId::CASH).into();
+    oldest.retain(|terms| instruments[&terms.instrument].iter().all(|side| side.tried_count > 0));
+    oldest.sort_by_key(|terms| terms.instrument);
+    for trades in oldest.chunk_by(|left, right| left.instrument == right.instrument) {
+        let asset = trades[0].instrument;
+        let cover = Totals { amount: cash_cover, quantity: cover.get_amount(asset).into() };
+        if has_covered_chain(&instruments[&asset], trades, cover) {
+            shortfalls.blocked_instruments.insert(asset);
+        }
+    }
+    if !cover.is_readmission_enabled {
+        shortfalls.blocked_instruments.extend(instruments.keys());
+    }
     let mut debits = vec![(AssetId::CASH, 0)];
     for (&asset, sides) in &instruments {
         let [bought, sold] = sides.each_ref().map(|side| side.totals);
-        let asset_cover = Totals { amount: cash_cover, quantity: cover.get_amount(asset).into() };
-        let is_blocked = !cover.is_readmission_enabled || has_covered_chain(sides, asset_cover);
-        shortfalls.blocked_instruments.extend(is_blocked.then_some(asset));
+        let is_blocked = shortfalls.blocked_instruments.contains(&asset);
         debits[0].1 += bought.amount - if is_blocked { 0 } else { sold.amount };
         debits.push((asset, sold.quantity - if is_blocked { 0 } else { bought.quantity }));
     }

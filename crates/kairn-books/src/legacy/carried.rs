@@ -8,15 +8,6 @@ use crate::{
     net::{Net, NetTotals},
 };
 
-/// Returns `call.carried`, unless it is of rules 6. It then has no totals, and lists only the batch's own trades.
-pub fn get_carried(call: &FundingCall) -> Option<&CarriedTrades> {
-    call.carried.as_ref().filter(|carried| {
-        let first_withdrawn = carried.withdrawn.iter().next();
-        carried.totals != Default::default()
-            || first_withdrawn.is_some_and(|number| number.batch_id() < call.batch_id)
-    })
-}
-
 impl Books {
     /// Returns the member's own net of the trades that the batch of `call` carries.
     pub(crate) fn net_carried_trades(

@@ -2,6 +2,8 @@
 
 mod agreement;
 mod current_shortfalls;
+mod format_2;
+mod lookups;
 mod mutations;
 mod network;
 mod rules_4;

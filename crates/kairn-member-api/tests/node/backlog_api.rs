@@ -7,10 +7,12 @@ use std::{
 };
 
 use kairn_api::{TlsConnector, load_key, load_secret};
-use kairn_member::{MAX_QUEUED_TRADES, MemberConfig, MemberNode, NewTrade, NodeConfig};
+use kairn_member::{
+    MAX_QUEUED_TRADES, MemberConfig, MemberNode, NewTrade, NodeConfig, verify_daily_statement,
+};
 use kairn_member_api::{ApiClient, types::*};
 use kairn_platform::Environment;
-use kairn_protocol::Command;
+use kairn_protocol::{BatchId, Command};
 use reqwest::{StatusCode, header::RETRY_AFTER};
 
 use crate::{fixture::*, process_fixture::*};
@@ -19,49 +21,64 @@ use crate::{fixture::*, process_fixture::*};
 const FULL_OUTBOX_START_TIMEOUT: Duration = Duration::from_secs(600);
 const FULL_OUTBOX_THREAD_NAME: &str = "full-outbox";
 
-/// Reads the events after `cursor` up to a call with `expected_count` carried trades. Returns its
-/// positions, and the cursor of its page's end.
-async fn find_positions(
-    api: &ApiClient,
-    mut cursor: u128,
-    expected_count: u64,
-) -> (Vec<i128>, u128) {
-    let positions = wait_until(async || {
+/// Returns what `select` gives for the first event that it accepts.
+async fn find_event<T>(api: &ApiClient, select: impl Fn(EventView) -> Option<T>) -> T {
+    let mut cursor = 0;
+    wait_until(async || {
         let page = api.list_events(cursor, 1000).await.unwrap();
         cursor = page.next_cursor.0;
-        page.events.into_iter().rev().find_map(|event| match event {
-            EventView::FundingCalled { positions, carried_count, .. } => {
-                (carried_count == expected_count).then_some(positions)
-            }
-            _ => None,
-        })
-    });
-    (positions.await.iter().map(|position| position.net.0).collect(), cursor)
+        page.events.into_iter().find_map(&select)
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn funding_called_event_includes_the_carried_trades() {
-    let fixture = ProcessFixture::start_today().await;
-    let (buyer, seller) = fixture.start_members().await;
-    let (amount, mut cursor) = (OPENING_BALANCE + 1, 0);
-    for trade_count in 1..=2 {
-        let trade = fixture.create_trade(&format!("T{trade_count}"), amount);
-        buyer.api.submit_trades(&[trade]).await.unwrap();
-        let positions;
-        (positions, cursor) = find_positions(&seller.api, cursor, trade_count).await;
-        assert_eq!(positions, [i128::from(trade_count * amount), -i128::from(trade_count)]);
-    }
-    let expected = [i128::from(2 * amount), -2];
-    let last_batch = seller.api.get_status().await.unwrap().settled_batch + 3;
-    let has_passed = async || seller.api.get_status().await.unwrap().settled_batch > last_batch;
-    wait_until(async || has_passed().await.then_some(())).await;
+async fn funding_called_event_of_rules_5_includes_the_carried_trades() {
+    let fixture = ProcessFixture::start_with_rules(get_noon_ms(), 5).await;
+    let trades = create_trades(SELLER, 0..2).into_iter();
+    let trades = Vec::from_iter(trades.map(|trade| NewTrade { trade_date: fixture.date, ..trade }));
+    let operator = fixture.connect("operator");
+    submit_directly(&fixture.connect(&get_bic(SELLER)), &trades).await;
+    let collecting_batch = operator.get_status().await.unwrap().pipeline.collecting_batch();
+    wait_for_settled_batch(&operator, BatchId(collecting_batch.0 + 4)).await;
+    activate_newest_rules(|name| fixture.connect(name)).await;
+    let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    let positions = find_event(&seller.api, |event| match event {
+        EventView::FundingCalled { positions, carried_count: 2, .. } => Some(positions),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(positions.await.iter().map(|it| it.net.0)), [20, -2]);
+}
 
-    // A node that has lost its disk gives the same positions for the settled batches.
-    let config = seller.stop().await;
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn event_and_statement_give_the_exact_reason_also_after_the_loss_of_the_disk() {
+    let fixture = ProcessFixture::start_today().await;
+    let mut config = fixture.create_config(BUYER);
+    config.funding.batch_cash_limit = Some(30);
+    let buyer = MemberProcess::start(config).await;
+    let _seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    let check_reasons = async |api: &ApiClient| {
+        let (rolled, shortfalls) = find_event(api, |event| match event {
+            EventView::Settled { rolled, shortfalls, .. } => {
+                (!shortfalls.is_empty()).then_some((rolled, shortfalls))
+            }
+            _ => None,
+        })
+        .await;
+        assert_eq!((&*rolled[0].reason, shortfalls[0].amount.0), ("own_not_authorised", 70));
+        let mut statement =
+            wait_until(async || api.get_statement(&fixture.date.to_string()).await.ok()).await;
+        assert_eq!(statement.pending.as_ref().unwrap()[0].roll_reason, "own_not_authorised");
+        verify_daily_statement(&statement, &fixture.network.genesis).unwrap();
+        statement.pending.as_mut().unwrap()[0].roll_reason = "counterparty_cash".to_owned();
+        verify_daily_statement(&statement, &fixture.network.genesis).unwrap_err();
+    };
+    buyer.api.submit_trades(&[fixture.create_trade("T1", 100)]).await.unwrap();
+    wait_for_roll(&buyer.api, "T1", "own_not_authorised").await;
+    check_reasons(&buyer.api).await;
+    let config = buyer.stop().await;
     std::fs::remove_dir_all(&config.data_directory).unwrap();
-    let seller = MemberProcess::start(config).await;
-    assert_eq!(find_positions(&seller.api, cursor, 2).await.0, expected);
-    assert_eq!(find_positions(&seller.api, 0, 1).await.0[1].signum(), -1);
+    check_reasons(&MemberProcess::start(config).await.api).await;
 }
 
 /// Fills the outbox on disk through an embedded node, which is far quicker than the API.

@@ -74,3 +74,16 @@ async fn altered_or_foreign_checkpoint_is_ignored() {
     }
     assert_eq!(fixture.connect("operator").store_checkpoint("copy".into()).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_keep_a_checkpoint_above_64_mib_only_for_a_member_with_a_backlog() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let copy = bytes::Bytes::from(vec![1; (64 << 20) + 1000]);
+    assert_eq!(buyer.client().store_checkpoint(copy.clone()).await, 0);
+    // The seller has no node, so these trades wait.
+    submit_trades(&buyer, 0..4).await;
+    wait_for_batches(&buyer, 2).await;
+    assert_eq!(buyer.client().store_checkpoint(copy.clone()).await, 2);
+    assert!(buyer.client().load_checkpoints().await.iter().any(|it| *it == copy));
+}

@@ -26,7 +26,17 @@ use crate::node::Node;
 
 const DIRECTORY_NAME: &str = "member-checkpoints";
 const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A checkpoint may have this size, and [`BYTES_PER_TRADE`] for each of the member's waiting or parked trades.
+const BASE_CHECKPOINT_BYTES: usize = 64 << 20;
+const BYTES_PER_TRADE: usize = 256;
 const READ_BYTES: u64 = 256 << 10;
+
+fn compute_max_bytes(node: &Node, principal: Principal) -> usize {
+    let backlogs = node.settlement.lock().list_member_backlogs();
+    let own = backlogs.iter().find(|backlog| Principal::Member(backlog.member) == principal);
+    let trade_count = own.map_or(0, |backlog| backlog.trade_count as usize);
+    MAX_CHECKPOINT_BYTES.min(BASE_CHECKPOINT_BYTES + trade_count * BYTES_PER_TRADE)
+}
 
 impl SettlementService {
     /// Returns the caller's access, and the path of its checkpoint.
@@ -62,15 +72,19 @@ impl Checkpoints for SettlementService {
         };
         let file = access.run_read(create).await.map_err(to_unavailable)?;
         let (mut pieces, mut offset, mut is_complete) = (request.into_inner(), 0, false);
+        let mut max_bytes = None;
         while !is_complete {
             let piece = tokio::time::timeout(PIECE_TIMEOUT, pieces.message()).await;
             let CheckpointPiece { bytes, is_last } = (piece.map_err(to_unavailable)??)
                 .ok_or_else(|| to_invalid_argument("no piece has is_last"))?;
             let (file, end_offset) = (file.clone(), offset + bytes.len());
-            if end_offset > MAX_CHECKPOINT_BYTES {
-                return Err(to_invalid_argument(format!(
-                    "it exceeds {MAX_CHECKPOINT_BYTES} bytes"
-                )));
+            if end_offset > BASE_CHECKPOINT_BYTES && max_bytes.is_none() {
+                let principal = access.principal;
+                max_bytes =
+                    Some(access.run_read(move |node| compute_max_bytes(node, principal)).await);
+            }
+            if let Some(max_bytes) = max_bytes.filter(|max_bytes| end_offset > *max_bytes) {
+                return Err(to_invalid_argument(format!("it exceeds {max_bytes} bytes")));
             }
             let write = move |_: &Node| file.write_all_at(&bytes, offset as u64);
             access.run_read(write).await.map_err(to_unavailable)?;
