@@ -260,7 +260,8 @@ class Rehearsal:
         self.print_step("checking that the old release refuses a replica's directory")
         network, node = self.network, self.replicas[0]
         network.stop_node(node)
-        command = [self.old_executable, "replica", "--config", network.get_config_path(node)]
+        config_path = network.get_config_path(node)
+        command = [str(self.old_executable), "replica", "--config", str(config_path)]
         result = subprocess.run(
             command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
         )

@@ -122,6 +122,23 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
         assert!(trades.iter().map(|trade| Some(trade.2)).eq(records.iter().copied()));
     }
     timings.print_and_clear("duplicates", TRADES_PER_ENTRY);
+    // Every tenth trade awaits its match.
+    let (reader, start) = (index.get_reader(), Instant::now());
+    for _ in &files {
+        reader.update_retained_records(|range| {
+            let numbers = range.start().0.next_multiple_of(10)..=range.end().0.min(key_count);
+            numbers.step_by(10).map(TradeNumber).collect()
+        })?;
+    }
+    println!("retained {} records in {:.1?}", reader.count_retained_records(), start.elapsed());
+    let read_count = reader.count_block_reads();
+    for _ in 0..100 {
+        let numbers = (0..TRADES_PER_ENTRY).map(|_| 10 * rng.random_range(0..key_count / 10));
+        let keys: Vec<_> = numbers.map(build_trade).map(|(date, key, _)| (date, key)).collect();
+        assert!(timings.measure(|| index.lookup(&keys))?.iter().all(Option::is_some));
+    }
+    timings.print_and_clear("expected matches", TRADES_PER_ENTRY);
+    println!("they read {} blocks", reader.count_block_reads() - read_count);
     print_memory();
     Ok(())
 }

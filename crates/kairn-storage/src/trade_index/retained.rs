@@ -2,7 +2,8 @@
 //!
 //! A new run retains its whole memtable. Each *update* then drops the entries whose trades no longer
 //! wait, at intervals that double with the run's age. A run that was opened loads them from its file.
-//! All of this is a cache: a lookup that misses it reads the file.
+//! All of this is a cache: a lookup that misses it reads the file. Entries ascend by number, except that the
+//! records of a reused id follow the others of their log entry. Those may be missed at the ends of a run.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -18,6 +19,8 @@ use crate::Result;
 
 /// The most updates between two that filter one run.
 const MAX_FILTER_INTERVAL: u32 = 256;
+/// Until this age, a run is filtered only if that frees half of its entries. Under overload most matches are late.
+const UNCONDITIONAL_FILTER_AGE: u32 = 64;
 
 /// Returns the ascending numbers within a range of the trades whose match is expected.
 pub(super) type ListExpected<'a> = &'a dyn Fn(RangeInclusive<TradeNumber>) -> Vec<TradeNumber>;
@@ -106,12 +109,17 @@ impl RetainedEntries {
         let table = self.table.read().clone().expect("a retained run has a table");
         let entries = {
             let old_entries = &table.read().entries;
-            let numbers = old_entries.iter().map(|entry| decode_record(entry).number.0);
-            let (min, max) =
-                numbers.fold((u64::MAX, 0), |(min, max), it| (min.min(it), max.max(it)));
-            let expected = list_expected(TradeNumber(min)..=TradeNumber(max));
+            let get_number =
+                |entry: Option<&Entry>| decode_record(entry.expect("a table has entries")).number;
+            let expected =
+                list_expected(get_number(old_entries.first())..=get_number(old_entries.last()));
+            if *age < UNCONDITIONAL_FILTER_AGE && 2 * expected.len() > old_entries.len() {
+                return;
+            }
             let mut is_expected = create_filter(&expected);
-            Vec::from_iter(old_entries.iter().filter(|entry| is_expected(entry)).copied())
+            let mut entries = Vec::with_capacity(expected.len().min(old_entries.len()));
+            entries.extend(old_entries.iter().filter(|entry| is_expected(entry)));
+            entries
         };
         drop(self.replace_entries(layout, entries, &mut schedule));
         spare.recycle_memtable(table);
