@@ -223,15 +223,7 @@ These remain:
 
 ## What is built
 
-No released build activates these rules: `Rules::NEWEST` is 5, so no replica reports them. The ledger's tests run them from a genesis, and across an activation.
+Networks run these rules from their genesis, or from an activation. [replica-rules-6.md](replica-rules-6.md), [outbox.md](outbox.md), [books.md](books.md) and [storage-format-3.md](storage-format-3.md) say where the
+parts differ from this design.
 
-| Part | State |
-|---|---|
-| Encoding, rows, results, instruction records | built, in `kairn-protocol` |
-| Ordered streams, deferrals, matching, instructions, versioned caps, the default agreement, the migration | built, in `kairn-ledger` |
-| The close, with calls, statements and snapshots | built, in `kairn-netting` and `kairn-ledger` |
-| The replica: final totals at `Settle`, the leader's order, dates, the refusal of old nodes, pinned index records, history tables, snapshot pages in files | not built |
-| The audit, with the activation | built, in `kairn-audit` |
-| Scenarios, by `kairn replay --rules 6` | built; [rules-6-cost.md](rules-6-cost.md) has the times |
-| The member's books and outbox, the checker | not built |
-| Statement bodies at `CloseFunding`, the lease, the business day, asset servicing | not built. A row with optional terms is rejected. |
+Not built: statement bodies at `CloseFunding`, the lease, the business day and asset servicing. A row with optional terms is rejected.
