@@ -233,6 +233,19 @@ class Rehearsal:
 
         self.network.wait_for_check(check_error)
 
+    def start_waiting_member(self, node: str) -> None:
+        self.print_step(f"restarting {node} before the activation")
+        log_path = self.network.get_config_path(node).with_name("node.log")
+        self.network.stop_node(node)
+        offset = log_path.stat().st_size
+        self.network.start_node(node, self.new_executable)
+
+        def check_waiting() -> None:
+            is_waiting = b"waits until the operator" in log_path.read_bytes()[offset:]
+            check_equal(f"whether {node} waits", is_waiting, True)
+
+        self.network.wait_for_check(check_waiting)
+
     def activate_rules(self) -> None:
         self.print_step(f"activating rules {self.rules_version}")
         network, version = self.network, self.rules_version
@@ -243,8 +256,9 @@ class Rehearsal:
 
         members = [f"members/{bic}" for bic in MEMBERS]
         for node in members[: self.early_member_count]:
-            network.stop_node(node)
-            network.start_node(node, self.new_executable)
+            self.start_waiting_member(node)
+            self.install_release(node, self.old_executable)
+            self.start_waiting_member(node)
         network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
         for node in members[self.early_member_count :]:
             network.wait_for_failure(node, "upgrade it to release")
