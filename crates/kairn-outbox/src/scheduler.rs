@@ -1,7 +1,8 @@
 //! Chooses the rows of the next group.
 //!
 //! Rows go in the order of their arrival, with two exceptions. A row that adds no trade, such as a match, goes
-//! first. A deferred row waits in a *lane*, with the later rows of its scope: one counterparty, or all.
+//! first, but under overload such rows get only half of the stream. A deferred row waits in a *lane*,
+//! with the later rows of its scope: one counterparty, or all.
 //!
 //! The ledger defers every new trade of a scope until a group has read the scope's last deferral. So a lane sends only
 //! once all earlier groups have their results. It then sends one row, and more after each success.
@@ -26,6 +27,9 @@ const RETRY_DELAY_FACTOR: u32 = 3;
 const LANE_GROWTH_FACTOR: usize = 8;
 /// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
 const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
+
+/// Once priority rows lead the other rows by this many, the other rows go first in the next group.
+const MAX_PRIORITY_LEAD: usize = MAX_GROUP_TRADES;
 
 /// A counterparty, or `None` for all.
 type Scope = Option<MemberId>;
@@ -84,6 +88,10 @@ impl Selection {
 #[derive(Default)]
 pub(crate) struct Scheduler {
     priority_rows: VecDeque<RowHandle>,
+    /// How many more priority rows than other rows the present series of full groups has had.
+    priority_lead: usize,
+    /// How many of the first `priority_rows` go first whatever `priority_lead` is.
+    strict_priority_count: usize,
     new_rows: VecDeque<RowHandle>,
     lanes: BTreeMap<Scope, Lane>,
     /// Since when a row has been ready.
@@ -102,6 +110,11 @@ impl Scheduler {
     pub fn push_priority_row(&mut self, handle: RowHandle, now: Instant) {
         self.priority_rows.push_back(handle);
         self.ready_time.get_or_insert(now);
+    }
+
+    /// Keeps every other row behind the present priority rows. Call it when those may include older new trades.
+    pub fn enforce_priority(&mut self) {
+        self.strict_priority_count = self.priority_rows.len();
     }
 
     /// Queues a row that is older than those of [`Self::push_new_row`].
@@ -203,7 +216,10 @@ impl Scheduler {
         now: Instant,
     ) -> Selection {
         let mut selection = Selection { size_limit, ..Selection::default() };
-        while self.priority_rows.pop_front_if(|it| selection.add_row(*it, table)).is_some() {}
+        if self.priority_lead < MAX_PRIORITY_LEAD || self.strict_priority_count > 0 {
+            self.select_priority_rows(&mut selection, table);
+        }
+        let first_count = selection.rows.len();
         let due = self.iter_idle_lanes(unread_sequences.start).filter(|it| it.1.retry_time <= now);
         for scope in Vec::from_iter(due.map(|(scope, _)| *scope)) {
             self.select_lane_rows(scope, &mut selection, table, unread_sequences.end);
@@ -216,12 +232,23 @@ impl Scheduler {
             }
             self.new_rows.pop_front();
         }
+        let other_count = selection.rows.len() - first_count;
+        self.select_priority_rows(&mut selection, table);
+        let lead = self.priority_lead + selection.rows.len() - other_count;
+        let lead = lead.saturating_sub(other_count).min(MAX_PRIORITY_LEAD);
+        self.priority_lead = if selection.is_full { lead } else { 0 };
         self.has_remainder = selection.is_full;
         if self.priority_rows.is_empty() && self.new_rows.is_empty() {
             self.ready_time = None;
             self.new_rows.shrink_to(MAX_VISITS_PER_GROUP);
         }
         selection
+    }
+
+    fn select_priority_rows(&mut self, selection: &mut Selection, table: &mut RowTable) {
+        while self.priority_rows.pop_front_if(|it| selection.add_row(*it, table)).is_some() {
+            self.strict_priority_count = self.strict_priority_count.saturating_sub(1);
+        }
     }
 
     fn select_lane_rows(

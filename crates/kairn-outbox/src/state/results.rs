@@ -184,7 +184,8 @@ impl OutboxState {
         let OpenGroup { sequence, rows, send_time, outcome, .. } = group;
         let is_recorded = |it: &Outcome| !matches!(it, Outcome::Rejected(it) if !it.is_recorded());
         let Some((outcome, is_in_stream)) = outcome.filter(|(it, _)| is_recorded(it)) else {
-            return rows.into_iter().for_each(|(handle, _)| self.requeue_row(handle, now));
+            rows.into_iter().for_each(|(handle, _)| self.requeue_row(handle, now));
+            return self.scheduler.enforce_priority();
         };
         let mut answers = Answers { round_trip: Some(now - send_time), ..Answers::default() };
         answers.rows.reserve(rows.len());

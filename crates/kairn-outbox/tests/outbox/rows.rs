@@ -34,6 +34,22 @@ fn create_release(known: &KnownTrade) -> Command {
 }
 
 #[test]
+fn backlog_of_matches_does_not_starve_older_new_trades() {
+    const MATCH_COUNT: u32 = 8 * limits::MAX_GROUP_TRADES as u32;
+    let (mut network, mut alice, mut bob) = start_nodes(1 << 20, AgreementMode::Matched);
+    bob.submit(build_rows(BOB, ALICE, 0..MATCH_COUNT));
+    bob.run(&mut network);
+    alice.read_stream(&network, usize::MAX);
+    let new_trades = alice.submit(build_rows(ALICE, BOB, MATCH_COUNT..MATCH_COUNT + 8192));
+    alice.submit(build_rows(ALICE, BOB, 0..MATCH_COUNT));
+    alice.run(&mut network);
+    assert!(new_trades.is_answered());
+    let results = network.list_results(ALICE);
+    let last_index = results.iter().rposition(|(trade_id, _)| trade_id.is_some()).unwrap();
+    assert!(last_index < 3 * 8192, "the last new trade is row {last_index} of {}", results.len());
+}
+
+#[test]
 fn matches_go_by_number_and_ahead_of_a_backlog() {
     let (mut network, mut alice, mut bob) = start_nodes(1 << 20, AgreementMode::Matched);
     bob.submit(build_rows(BOB, ALICE, 0..2));
