@@ -224,7 +224,7 @@ After all changes, 3,000 seeds of the close's properties and 700 histories of th
 ## The second version
 
 The host was shared, with a load average of 60 to 210 on 32 cores. The runs had their own cores, but not their own cache or memory, and equal work varied by a factor of two. Tuning used seed 1.
-`ledger_cost --rules 6 --no-books` drives the whole ledger, with each cash cap at the worst case, as in `bench`. `evaluate batches` drives the library, with ample caps.
+`ledger_cost --rules 6 --no-books` drives the whole ledger, with each cash cap at the worst case. `evaluate batches` drives the library with ample caps, as `bench` has on `market`. With those, the parallel removal already ran, so its gain below does not apply.
 
 ### Where the time goes
 
@@ -248,6 +248,8 @@ The host was shared, with a load average of 60 to 210 on 32 cores. The runs had 
 | The same in the ledger, on 4 cores, without the members' verification | not run | 1,559; 3,354; 1,657 | 2,000 to finality |
 | `gridlock`, batches 6 to 10, 2 cores, medians | | 358, 398, 317 (at most 498) | 500 |
 | `market` at 1,000,000/s, 6 cores, one run of three batches: `Freeze`; the close; after the signature | | 795, 871, 299; 953, 814, 361; 199, 290, 43 | |
+
+With ample caps and no preparation, `kairn replay --rules 6` showed no difference beyond the noise, at a load of 240: 78, 106 and 161 ms before all the changes, and 109, 74 and 123 after.
 
 In the run that took 3,354 ms, all other phases also took twice their usual time.
 
