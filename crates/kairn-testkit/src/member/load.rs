@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Member, http::HttpSubmitter, instructions::FollowedTrade};
 use crate::{Exchange, FollowUp, PlannedSubmission, clock::RunClock, plan::SubmissionIterator};
 
-/// Each unanswered HTTP request needs a connection, and a node takes 512.
+/// Each unanswered HTTP request needs a connection, and the driver stays below 512.
 const MAX_HTTP_REQUESTS: usize = 500;
 /// So that a stall does not exhaust the connections, the gap between two requests is at least the age
 /// of the oldest unanswered one, divided by this. A stall of a minute then takes about 450.
