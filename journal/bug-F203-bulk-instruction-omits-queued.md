@@ -18,6 +18,6 @@ By the code, any backlog of the outbox does the same, such as a full batch or th
 
 **Cost.** A trade that is merely in flight can count as failed. A close-out holds first, or repeats the cancellation.
 
-**Test.** `test_bulk_hold_applies_to_a_queued_trade`, `test_bulk_cancellation_reports_a_queued_trade`, and `counterparty_instruction_fails_for_a_queued_trade_before_rules_5` (kairn-member).
+**Test.** `test_bulk_hold_applies_to_a_queued_trade`, `test_bulk_cancellation_withdraws_a_queued_trade`, and `counterparty_instruction_fails_for_a_queued_trade_before_rules_5` (kairn-member).
 
 **Since 0.7.0** ([upgrade.md](upgrade.md)). No member node runs before rules 5, so the case under earlier rules cannot occur, and its test is gone.

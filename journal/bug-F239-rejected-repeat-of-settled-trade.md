@@ -12,4 +12,4 @@ A model testing the core named it as a limit of [F210](bug-F210-repeat-below-ret
 
 **Rejected.** A search of the member's archive, which has no index by id: each mistyped date would read every later statement.
 
-**Test.** `test_rejection_of_a_settled_trade_says_that_it_may_have_settled` in `tests/regressions/test_repeat_below_retention_floor.py`.
+**Test.** `test_repeat_of_a_settled_trade_is_a_duplicate_and_another_rejection_names_the_risk` in `tests/regressions/test_repeat_below_retention_floor.py`.

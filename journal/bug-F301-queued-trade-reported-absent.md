@@ -18,4 +18,4 @@ It showed in every run, and for most cancellations of a random run with full bat
 
 **Test.** `test_failed_instruction_reports_that_the_trade_is_queued`.
 
-**Since 0.7.0** ([upgrade.md](upgrade.md)). The test is `test_failed_cancellation_reports_that_the_trade_is_queued`.
+**Since 0.7.0** ([upgrade.md](upgrade.md)). The test is `test_cancellation_tells_a_queued_trade_from_an_unknown_one`.

@@ -53,7 +53,7 @@ def list_active_members(network):
     return [member["bic"] for member in members if not member["is_suspended"]]
 
 
-def test_second_restore_gives_the_protections_of_the_newest_rules(restored_network):
+def test_second_restore_gives_the_protections_of_rules_5(restored_network):
     network = restored_network
     members = list_active_members(network)
     assert "earlier_rules" in [it["code"] for it in read_status(network)["problems"]]
