@@ -67,6 +67,13 @@ impl MemberProcess {
     pub async fn stop(self) -> MemberConfig {
         self.shutdown.cancel();
         self.task.await.unwrap().unwrap();
+        // The exit of a real process releases the directory lock. Here a disk job of a cancelled start may still hold it.
+        let (file_system, directory) =
+            (Environment::from_system().file_system, &self.config.data_directory);
+        wait_until(async || {
+            (!directory.exists() || file_system.lock_directory(directory).is_ok()).then_some(())
+        })
+        .await;
         self.config
     }
 }
