@@ -9,6 +9,7 @@ mod history_reads;
 mod member;
 mod partition;
 mod postponement;
+mod quota;
 mod replica;
 mod report;
 mod restore;
@@ -130,10 +131,12 @@ define_faults! {
     StandbyTakeover(Extra, 1) => member::run_two_nodes,
     /// A member stops funding at about the time of a funding call.
     StopFunding(Mixed, 1) => member::stop_funding,
-    /// A member's commands arrive after the later ones that replace them.
+    /// A member's commands arrive out of the order of its stream, and after the later ones that replace them.
     ReorderedCommands(Mixed, 1) => member::reorder_commands,
     /// The operator postpones a close that is about to happen, and later resumes the schedule.
     PostponeClose(Mixed, 1) => postponement::postpone_close,
+    /// The operator lowers `max_pending_trades`, so that rows are deferred, and later raises it again.
+    LowQuota(Mixed, 1) => quota::lower_quota,
     /// Every replica is restored from a backup, and the members repeat their requests.
     Restore(Mixed, 1) => restore::restore_backup,
     /// The links from one host are up to 600 ms slower.

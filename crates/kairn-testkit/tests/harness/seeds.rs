@@ -19,7 +19,8 @@ fn promises_hold_under_every_kind_of_fault() {
         revocations withdrawals withdrawals_blocked withdrawals_allowed repeated_deposits superseded_commands \
         rolled.OwnCash rolled.OwnSecurities rolled.OwnHold rolled.OwnUnmatched rolled.Suspended \
         rejected.AgreementLimitExceeded rejected.ConflictingTerms rejected.Withdrawn \
-        superseded_instructions matches_by_number deferred.BatchFull rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
+        superseded_instructions matches_by_number deferred.BatchFull deferred.PairQuota \
+        deferred.PendingQuota queued_conflict_holds rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
         replica_exits.Disk replicas_replaced member_disk_errors refusals active_set_reductions \
         misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie \
         misbehavior.Omit";
