@@ -30,3 +30,14 @@ The summaries could no longer compare the positions with the net of a statement'
 Each member's summary now keeps the net of every trade that has rolled, and sums those that the call names.
 
 The first version of the check of versions failed 4 of 200 seeds. The fault that runs two nodes sends one key through both, and only the second attempt's start was recorded.
+
+## What the first runs of rules 6 found
+
+| Finding | Found by | Fix |
+|---|---|---|
+| Every backup whose log had a `Settle` aborted: its replay gave `Admission` no totals. | 20 of the first 100 seeds | The replay passes them, as the replica does. |
+| A request with a conflicting or expired row took up to 250 ms. The node answers such a row from its books, and the replica sent the group's record with the next periodic flush. | The bound of 50 ms in `stopping_each_follower_in_turn_barely_delays_acknowledgements` | The replica flushes that member's stream at once. |
+| `kairn demo` left 13 trades pending for ever. Its members authorise their net debit and a tenth of the rest, and a call's positions no longer have the waiting trades. | `demo_shows_a_default_and_its_recovery` | The workload's back office adds its own net of those trades, so the workloads fund as under rules 5. A real back office that answers calls by their positions has the same trap. The node's own policy does not: it caps by the gross purchases, with the waiting ones. |
+| `simulate` and `bench --output` read neither groups of rows nor a member's own holds. | Reading | The result files take both from the recorded commands. |
+
+No seed reached the quota for one counterparty, which is where the new outbox differs most from the old one. The fault `low-quota` now does.
