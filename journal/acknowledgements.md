@@ -114,5 +114,5 @@ A member of 0.6.0 gets no tick from a new gateway, and waits 15 ms for each grou
 ## Not built
 
 - **One request for a Python write.** The order token must be issued after every request that the write may override has begun. A token from the last response is older, so another client's change in between would refuse the write.
-- **Funding calls from two replicas, and earlier hedges.** A slow source still delays events, and a slow gateway its members, for the 50 ms of [hedging.md](hedging.md) or more.
+- **Earlier hedges.** A slow gateway still delays its members for the 50 ms of [hedging.md](hedging.md) or more. Funding calls from two replicas [came later](hedged-pages.md).
 - **A faster first batch.** It was not examined.

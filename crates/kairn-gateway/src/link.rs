@@ -15,7 +15,8 @@ pub mod proto {
     tonic::include_proto!("kairn.relay.v1");
 }
 
-/// A replica sends its [`ReplicaState`] this often, and when its role changes.
+/// A replica sends its [`ReplicaState`] this often, when its role changes, and when it has published
+/// funding calls or statements.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The subscriptions that one member may have at one gateway.
 pub const MAX_MEMBER_SUBSCRIPTIONS: usize = 8;

@@ -75,8 +75,8 @@ pub(crate) struct Node {
     pub funding_answers: Mutex<FundingAnswers>,
     /// See [`Admission::list_signer_sets`].
     pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
-    /// Signals that history has funding calls or statements, which subscribers get without delay.
-    pub urgent_events: watch::Sender<()>,
+    /// The index of history's newest funding calls or statements, which subscribers get without delay.
+    pub urgent_index: watch::Sender<LogIndex>,
     /// Whether the replica is in contact with a majority and has caught up. It then answers
     /// members, but reports itself serving only if it also has no pending repair.
     pub is_serving: watch::Sender<bool>,

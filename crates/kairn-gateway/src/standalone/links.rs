@@ -209,7 +209,7 @@ async fn receive_updates(
                 timeout(CONNECTION_TIMEOUT, responses.message()).await.map_err(to_silence)?
             }
         };
-        let Some(LinkResponse { update }) = response? else { return Ok(()) };
+        let Some(LinkResponse { update, urgent_index }) = response? else { return Ok(()) };
         match decode(&update).map_err(|error| Status::data_loss(error.to_string()))? {
             LinkUpdate::Directory(directory) => {
                 let directory = Arc::new(Directory::new(directory, gateway.key.public_key()));
@@ -218,7 +218,10 @@ async fn receive_updates(
                 });
             }
             LinkUpdate::State(state) => {
-                gateway.update_upstream(|upstream| upstream.routing.set_state(replica, state));
+                gateway.update_upstream(|upstream| {
+                    upstream.routing.set_state(replica, state);
+                    upstream.routing.set_urgent_index(replica, urgent_index);
+                });
             }
             LinkUpdate::Replies(history_epoch, replies) => {
                 let seal = Some(proto::Seal { replica: replica.0, history_epoch: history_epoch.0 });

@@ -20,7 +20,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kairn_api::{Connector, Listener, NetworkConfig, create_settlement_server, serve};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
-    GatewayInfo, GatewayStatus, MemberId, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey,
+    GatewayInfo, GatewayStatus, LogIndex, MemberId, NetworkId, PublicKey, ReplicaId, ReplicaInfo,
+    SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -49,6 +50,9 @@ use crate::{
 
 /// How long a gateway that is asked to stop lets its members move first.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long after the first replica the source may publish funding calls or statements without a hedge.
+/// See `journal/hedged-pages.md`.
+const HEDGE_DELAY: Duration = Duration::from_millis(10);
 
 /// Everything that a gateway runs on. Tests and the simulation pass in-memory parts.
 pub struct GatewaySetup {
@@ -97,6 +101,7 @@ impl GatewaySetup {
             stream_counts: Mutex::default(),
             directory: watch::Sender::default(),
             route: watch::Sender::default(),
+            urgent_index: watch::Sender::default(),
             is_serving: watch::Sender::default(),
             stopping: CancellationToken::new(),
         };
@@ -122,6 +127,8 @@ struct Gateway {
     /// That of the latest source.
     directory: watch::Sender<Arc<Directory>>,
     route: watch::Sender<Option<Route>>,
+    /// The highest that a serving replica reports.
+    urgent_index: watch::Sender<LogIndex>,
     is_serving: watch::Sender<bool>,
     stopping: CancellationToken,
 }
@@ -177,6 +184,18 @@ impl Gateway {
             });
             self.feed.lock().set_source(feed);
         }
+        let previous_hedge = routing.get_hedge();
+        routing.choose_hedge(gateway_index);
+        if routing.get_hedge() != previous_hedge {
+            let hedge = routing.get_hedge().and_then(|hedge| {
+                let requests = links.get(&hedge.replica)?.feed_requests.clone();
+                Some(((hedge.replica, requests), hedge.urgent_index))
+            });
+            self.feed.lock().set_hedge(hedge);
+        }
+        let urgent_index = routing.find_max_urgent_index();
+        self.urgent_index
+            .send_if_modified(|it| std::mem::replace(it, urgent_index) != urgent_index);
         if let Some(Link { directory, .. }) = source_link {
             self.directory.send_if_modified(|current| {
                 !Arc::ptr_eq(&std::mem::replace(current, directory.clone()), directory)
@@ -186,6 +205,16 @@ impl Gateway {
         self.route.send_if_modified(|current| std::mem::replace(current, route) != route);
         if self.is_serving.send_if_modified(|it| std::mem::replace(it, is_serving) != is_serving) {
             tracing::info!(is_serving, "readiness changed");
+        }
+    }
+
+    /// Makes each new urgent index overdue after [`HEDGE_DELAY`].
+    async fn track_overdue_index(&self) {
+        let mut urgent_index = self.urgent_index.subscribe();
+        while urgent_index.changed().await.is_ok() {
+            let index = *urgent_index.borrow_and_update();
+            sleep(HEDGE_DELAY).await;
+            self.update_upstream(|upstream| upstream.routing.overdue_index = index);
         }
     }
 
@@ -225,6 +254,7 @@ impl Gateway {
             biased;
             () = uplink::forward_to_leaders(&self) => {}
             () = links::maintain_links(&self) => {}
+            () = self.track_overdue_index() => {}
             () = drain => {}
             () = server => {}
         }

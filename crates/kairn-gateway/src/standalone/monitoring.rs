@@ -44,6 +44,12 @@ async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> Response {
     let cpu_seconds = ConstCounter::new(status.cpu_time_ms as f64 / 1000.0);
     registry.register("cpu_seconds", "The process's processor time", cpu_seconds);
     registry.register("replies", "Answered commands", ConstCounter::new(status.reply_count));
+    let hedged_pages = ConstCounter::new(gateway.feed.lock().hedged_page_count);
+    registry.register(
+        "hedged_pages",
+        "Pages that another replica sent before the source",
+        hedged_pages,
+    );
     gateway.intake.metrics.lock().register_metrics(&mut registry);
     gateway.intake.get_hop_stats().register_metrics(&mut registry);
     encode_metrics(&registry)

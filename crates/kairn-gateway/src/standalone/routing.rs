@@ -1,8 +1,9 @@
-//! The state machine that picks the leader, and the replica that sends replies and pages.
+//! The state machine that picks the leader, the replica that sends replies and pages, and the one
+//! that is asked for the funding calls and statements that this source lacks.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kairn_protocol::ReplicaId;
+use kairn_protocol::{LogIndex, ReplicaId};
 use tokio::time::Instant;
 
 use crate::{IntakeConditions, link::ReplicaState};
@@ -31,10 +32,22 @@ pub(super) struct Route {
     source: Source,
 }
 
+/// A replica that has the funding calls or statements at `urgent_index`, while the source does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Hedge {
+    pub replica: ReplicaId,
+    pub urgent_index: LogIndex,
+}
+
 #[derive(Default)]
 pub(super) struct Routing {
     /// The replicas that are connected and not silent.
     states: BTreeMap<ReplicaId, ReplicaState>,
+    /// Their `LinkResponse::urgent_index`, if they report one.
+    urgent_indexes: BTreeMap<ReplicaId, LogIndex>,
+    /// The urgent index that the source should have reached by now.
+    pub overdue_index: LogIndex,
+    hedge: Option<Hedge>,
     source: Option<Source>,
     last_token: u64,
     /// Since when another replica than the source has been preferred.
@@ -51,6 +64,51 @@ impl Routing {
 
     pub fn remove_state(&mut self, replica: ReplicaId) {
         self.states.remove(&replica);
+        self.urgent_indexes.remove(&replica);
+    }
+
+    pub fn set_urgent_index(&mut self, replica: ReplicaId, index: Option<LogIndex>) {
+        match index {
+            Some(index) => self.urgent_indexes.insert(replica, index),
+            None => self.urgent_indexes.remove(&replica),
+        };
+    }
+
+    fn iter_serving_urgent_indexes(&self) -> impl Iterator<Item = (ReplicaId, LogIndex)> {
+        let serving = self.states.iter().filter(|(_, state)| state.is_serving);
+        serving.filter_map(|(id, _)| Some((*id, *self.urgent_indexes.get(id)?)))
+    }
+
+    pub fn find_max_urgent_index(&self) -> LogIndex {
+        self.iter_serving_urgent_indexes().map(|(_, index)| index).max().unwrap_or(0)
+    }
+
+    pub fn get_hedge(&self) -> Option<Hedge> {
+        self.hedge
+    }
+
+    /// While the source is below `overdue_index`, divides the gateways among the followers that have
+    /// reached it, or else takes the leader. The choice then stays, because a change restarts the requests.
+    pub fn choose_hedge(&mut self, gateway_index: usize) {
+        let urgent_index = self.overdue_index;
+        let source_index = self.source.and_then(|it| self.urgent_indexes.get(&it.replica));
+        if source_index.is_none_or(|index| *index >= urgent_index) {
+            self.hedge = None;
+            return;
+        }
+        let ready = self.iter_serving_urgent_indexes().filter(|(_, index)| *index >= urgent_index);
+        let mut hedges = Vec::from_iter(ready.map(|(replica, _)| Hedge { replica, urgent_index }));
+        if self.hedge.is_some_and(|current| hedges.contains(&current)) {
+            return;
+        }
+        let is_follower = |hedge: &Hedge| self.states[&hedge.replica].leader_term.is_none();
+        if hedges.iter().any(is_follower) {
+            hedges.retain(is_follower);
+        }
+        // The gateways of one source are a whole number of follower counts apart.
+        let follower_count = self.states.len().saturating_sub(1).max(1);
+        let offset = gateway_index / follower_count + gateway_index % follower_count;
+        self.hedge = hedges.get(offset % hedges.len().max(1)).copied();
     }
 
     pub fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState> {
@@ -163,6 +221,32 @@ mod tests {
         assert_eq!(choose_source(&mut routing, 0, now + REBALANCE_DELAY), 2);
         (2..=5).for_each(|id| routing.remove_state(ReplicaId(id)));
         assert_eq!(choose_source(&mut routing, 0, now + REBALANCE_DELAY), 1);
+    }
+
+    #[test]
+    fn hedges_at_a_follower_before_the_leader_and_only_while_the_source_is_behind() {
+        let choose_hedge = |routing: &mut Routing, gateway_index, urgent_indexes: [_; 5]| {
+            (1..)
+                .zip(urgent_indexes)
+                .for_each(|(id, it)| routing.set_urgent_index(ReplicaId(id), it));
+            assert_eq!(choose_source(routing, gateway_index, Instant::now()), 2);
+            routing.overdue_index = routing.find_max_urgent_index();
+            routing.choose_hedge(gateway_index);
+            routing.get_hedge().map(|hedge| (hedge.replica.0, hedge.urgent_index))
+        };
+        let late_source = [9, 0, 9, 9, 9].map(Some);
+        let hedges = [0, 4, 8].map(|index| choose_hedge(&mut build_routing(), index, late_source));
+        assert_eq!(hedges, [3, 4, 5].map(|id| Some((id, 9))));
+
+        let routing = &mut build_routing();
+        assert_eq!(choose_hedge(routing, 0, [9, 0, 0, 0, 0].map(Some)), Some((1, 9)));
+        assert_eq!(choose_hedge(routing, 0, late_source), Some((1, 9)));
+        routing.states.get_mut(&ReplicaId(1)).unwrap().is_serving = false;
+        assert_eq!(choose_hedge(routing, 0, late_source), Some((3, 9)));
+        assert_eq!(choose_hedge(routing, 0, [Some(9); 5]), None);
+        // A replica of release 0.6.0 reports no index, as a source or otherwise.
+        assert_eq!(choose_hedge(routing, 0, [None, None, Some(12), None, None]), None);
+        assert_eq!(choose_hedge(routing, 0, [None, Some(9), None, None, None]), None);
     }
 
     #[test]

@@ -159,7 +159,7 @@ impl SettlementStage {
                 if let (Progress::FundingClosed(proposal), Some(signers)) = (&progress, signers) {
                     *node.last_result.lock() = Some((proposal.clone(), signers));
                 }
-                record_progress(node, progress, start, times.take());
+                record_progress(node, index, progress, start, times.take());
             }
             deliver_replies(node, index, output.replies, true);
             Ok::<_, ReplicaError>(())
@@ -182,15 +182,21 @@ fn get_elapsed_us(start: Instant) -> u64 {
     start.elapsed().as_micros() as u64
 }
 
-/// `start` is when the stage began to apply the entry.
-fn record_progress(node: &Node, progress: Progress, start: Instant, times: EntryTimes) {
+/// `start` is when the stage began to apply the entry at `index`.
+fn record_progress(
+    node: &Node,
+    index: LogIndex,
+    progress: Progress,
+    start: Instant,
+    times: EntryTimes,
+) {
     match progress {
         Progress::Frozen { batch_id, positions_digest, close_time_ms } => {
             node.batches.insert_frozen(batch_id, positions_digest, get_elapsed_us(start));
             let (age, directory) = (measure_close_age(node, close_time_ms), node.get_directory());
             node.timelines.record_freeze(batch_id, start, age, directory.member_count());
             publish_calls(node, batch_id);
-            node.urgent_events.send_replace(());
+            node.urgent_index.send_replace(index);
         }
         Progress::FundingClosed(proposal) => {
             let batch_id = proposal.result.batch_id;
@@ -209,7 +215,7 @@ fn record_progress(node: &Node, progress: Progress, start: Instant, times: Entry
             node.update_pipeline(|view| view.last_computed = batch_id);
         }
         Progress::Settled { report, .. } => {
-            node.urgent_events.send_replace(());
+            node.urgent_index.send_replace(index);
             let batch_id = report.certificate.result.batch_id;
             node.timelines.record_settlement(batch_id, start);
             let finality_ms = node

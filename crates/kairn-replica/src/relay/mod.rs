@@ -35,7 +35,10 @@ use self::replies::PreparedOrigins;
 pub(crate) use self::{
     codec::ManifestCodec,
     forward::forward_own_commands,
-    replies::{PreparedPayload, RelayedReply, deliver_replies, prepare_payloads},
+    replies::{
+        PreparedPayload, RelayedReply, deliver_replies, prepare_payloads,
+        should_answer_all_gateways,
+    },
 };
 use crate::node::Node;
 

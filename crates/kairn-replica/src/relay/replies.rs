@@ -151,7 +151,7 @@ fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) 
 /// The leader knows of a commit one hop before the followers. While it has time, it therefore answers
 /// every gateway, beside that gateway's source. The gateway passes on the first reply, so a slow source
 /// delays no acknowledgement.
-fn should_answer_all_gateways(node: &Node) -> bool {
+pub(crate) fn should_answer_all_gateways(node: &Node) -> bool {
     node.core_count >= MIN_ANSWERING_CORES
         && node.consensus.watch_status().borrow().role == Role::Leader
         && !node.proposals.is_congested()

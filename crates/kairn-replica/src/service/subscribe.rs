@@ -23,7 +23,7 @@ struct Subscription {
     disk_read: Option<AbortOnDropHandle<Result<HistoryPage, Status>>>,
     stream: StreamId,
     cursor: LogIndex,
-    urgent_events: watch::Receiver<()>,
+    urgent_index: watch::Receiver<LogIndex>,
     own_commands: watch::Receiver<()>,
     is_behind: bool,
     heartbeat_at: Instant,
@@ -39,14 +39,14 @@ pub(super) fn open_stream(
 ) -> Result<ResponseStream<EventPage>, Status> {
     access.check_readable(stream)?;
     access.check_current()?;
-    let urgent_events = access.node.urgent_events.subscribe();
+    let urgent_index = access.node.urgent_index.subscribe();
     let own_commands = access.node.relay.watch_flushes(stream);
     let subscription = Subscription {
         access: Arc::new(access),
         disk_read: None,
         stream,
         cursor: after_index,
-        urgent_events,
+        urgent_index,
         own_commands,
         is_behind: true,
         heartbeat_at: Instant::now(),
@@ -92,7 +92,7 @@ impl Subscription {
                 let flush_time = self.flush_origin + FLUSH_INTERVAL * flush_count;
                 tokio::select! {
                     biased;
-                    _ = self.urgent_events.changed() => {}
+                    _ = self.urgent_index.changed() => {}
                     _ = self.own_commands.changed() => {}
                     () = tokio::time::sleep_until(flush_time) => {}
                 }

@@ -11,7 +11,7 @@ use kairn_gateway::{
     },
 };
 use kairn_http::HopStats;
-use kairn_protocol::{GatewayId, Principal, decode, encode, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{GatewayId, LogIndex, Principal, decode, encode, limits::MAX_COMMAND_BYTES};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
@@ -23,6 +23,7 @@ use crate::{
     node::Node,
     relay::{
         LinkHandle, RelayedReply, compute_bundle_interval, get_intake_conditions, get_pair_key,
+        should_answer_all_gateways,
     },
     service::{ResponseStream, access::Access, to_invalid_argument, to_unavailable},
 };
@@ -44,6 +45,7 @@ struct Link {
     directory: watch::Receiver<GatewayDirectory>,
     status: watch::Receiver<kairn_consensus::Status>,
     is_serving: watch::Receiver<bool>,
+    urgent_index: watch::Receiver<LogIndex>,
     heartbeat_at: Instant,
 }
 
@@ -65,6 +67,7 @@ pub(super) fn open_link(
     let mut directory = node.relay.directory.subscribe();
     directory.mark_changed();
     let (status, is_serving) = (node.consensus.watch_status(), node.is_serving.subscribe());
+    let urgent_index = node.urgent_index.subscribe();
     let receiver = AbortOnDropHandle::new(tokio::spawn(async move {
         while let Some(request) = requests.message().await?
             && node.directory.read().get_key(Principal::Gateway(gateway)) == Some(key)
@@ -83,11 +86,16 @@ pub(super) fn open_link(
         directory,
         status,
         is_serving,
+        urgent_index,
         heartbeat_at,
     });
     let responses = futures::stream::try_unfold(link, async |mut link| {
-        let update = encode(&link.wait_for_update().await?).into();
-        Ok(Some((LinkResponse { update }, link)))
+        let update = link.wait_for_update().await?;
+        let urgent_index = match &update {
+            LinkUpdate::State(state) => link.report_urgent_index(state),
+            _ => None,
+        };
+        Ok(Some((LinkResponse { update: encode(&update).into(), urgent_index }, link)))
     });
     responses.boxed()
 }
@@ -149,6 +157,7 @@ impl Link {
                 return Ok(LinkUpdate::Directory(self.directory.borrow_and_update().clone()));
             }
             () = sleep_until(self.heartbeat_at) => {}
+            Ok(()) = self.urgent_index.changed() => {}
             replies = self.replies.recv() => {
                 let replies = replies.ok_or_else(|| to_unavailable("the link was replaced"))?;
                 return Ok(self.seal_replies(replies));
@@ -163,6 +172,13 @@ impl Link {
         }
         self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
         Ok(LinkUpdate::State(self.build_state()))
+    }
+
+    /// Returns `None` on a leader that has no time for hedges.
+    fn report_urgent_index(&mut self, state: &ReplicaState) -> Option<LogIndex> {
+        let index = *self.urgent_index.borrow_and_update();
+        (state.leader_term.is_none() || should_answer_all_gateways(&self.access.node))
+            .then_some(index)
     }
 
     fn seal_replies(&self, replies: Vec<RelayedReply>) -> LinkUpdate {
