@@ -124,9 +124,13 @@ async fn build_response(
     limit: usize,
 ) -> Result<Response, ApiError> {
     let (checked, cursor) = run_with_timeout(read_page(&state, &node, after, limit)).await?;
-    let response = state.convert(&node, checked, move |names, checked: &Vec<_>| {
-        let mut events = Vec::new();
-        checked.iter().for_each(|event| describe_event(names, event, &mut events));
+    let response = state.convert(&node, checked, move |names, checked: &Vec<IndexedEvent>| {
+        let (mut events, mut entry_events) = (Vec::new(), Vec::new());
+        // A page can end after any log entry, so only the events of one entry may be merged.
+        for entry in checked.chunk_by(|left, right| left.0 == right.0) {
+            entry.iter().for_each(|(_, event)| describe_event(names, event, &mut entry_events));
+            events.append(&mut entry_events);
+        }
         Json(EventPage { events, next_cursor: cursor.into() }).into_response()
     });
     response.await
@@ -137,7 +141,7 @@ async fn read_page(
     node: &MemberNode,
     after: Cursor,
     limit: usize,
-) -> Result<(Vec<CheckedEvent>, Cursor), ApiError> {
+) -> Result<(Vec<IndexedEvent>, Cursor), ApiError> {
     let books = node.context().books.read().await;
     let (end, signers) = (Cursor::from_books(node, &books), books.checkpoint().signers.clone());
     drop(books);
@@ -180,7 +184,7 @@ async fn read_page(
         if let CheckedEvent::Settled(statement, result) = &mut event {
             explain_statement(node, result, statement).await?;
         }
-        page.push(event);
+        page.push((log_index, event));
     }
     Ok((page, next))
 }
