@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from kairn import FundingCalled, Settled
 
 from .history import History, compute_net, sum_transfers
-from .record import BATCH_INTERVAL_MS, CURRENCY, BatchRead
+from .record import BATCH_INTERVAL_MS, BatchRead
 from .report import Report
 
 MAX_EXCLUSION_ROUNDS = 17
@@ -16,7 +16,7 @@ def check_batch_order(history: History, report: Report) -> None:
     check = report.check_rule
     for bic, member in history.members.items():
         last_frozen = last_settled = 0
-        # The trades that have rolled, and are in no batch.
+        # The trades that have rolled, and are not final.
         backlog: set[int] = set()
         for event in member.events:
             if isinstance(event, FundingCalled):
@@ -24,16 +24,15 @@ def check_batch_order(history: History, report: Report) -> None:
                 is_next = last_frozen + 1 == event.batch_id <= last_settled + 2
                 check("OrderedFinality", "the next freeze", is_next, evidence)
                 last_frozen = event.batch_id
-                settlement = member.settlements.get(event.batch_id)
-                for number in settlement.retried if settlement else ():
-                    check("ExactlyOnce", "a retry from the backlog", number in backlog, bic, number)
-                    backlog.discard(number)
             elif isinstance(event, Settled):
                 is_next = last_settled + 1 == event.batch_id <= last_frozen
                 check("OrderedFinality", "the next settlement", is_next, bic, event.batch_id)
                 is_shared = event.settlement_digest == history.digests[event.batch_id]
                 check("OrderedFinality", "one digest for all members", is_shared, event.batch_id)
                 last_settled = event.batch_id
+                for number in event.retried:
+                    check("ExactlyOnce", "a retry from the backlog", number in backlog, bic, number)
+                    backlog.discard(number)
                 for number in set(event.cancelled).difference(event.retried):
                     check(
                         "ExactlyOnce", "a cancellation from the backlog", number in backlog, number
@@ -44,33 +43,30 @@ def check_batch_order(history: History, report: Report) -> None:
                 backlog |= member.rolled_numbers[last_settled]
 
 
-def check_carried_trades(history: History, report: Report) -> None:
-    """Check each call's positions and totals against the trades that the calls have listed."""
+def check_calls(history: History, report: Report) -> None:
+    """Check each call's positions, and that its batch settles only its trades and waiting ones."""
     check = report.check_rule
     for bic, member in history.members.items():
-        carried: set[int] = set()
-        # The unsettled batch that carries those trades. The next batch then does not.
-        carrying_batch = None
+        # By batch: the trades that joined it.
+        joined: dict[int, set[int]] = defaultdict(set)
+        # The trades whose last listing was for a lack of cover, and that have not joined since.
+        waiting: set[int] = set()
         for event in member.events:
             if isinstance(event, FundingCalled):
-                carried = carried.union(event.retried).difference(event.withdrawn)
-                trades = member.list_trades(carried if carrying_batch is None else ())
-                expected = (len(trades), compute_net(bic, trades)[CURRENCY])
-                is_net = (event.carried_count, event.carried_cash) == expected
-                check("FrozenPositions", "the net of the carried trades", is_net, event, expected)
-                new_trades = member.list_trades(member.new_numbers[event.batch_id])
-                net = compute_net(bic, new_trades + trades)
+                numbers = member.new_numbers[event.batch_id].difference(event.withdrawn)
+                joined[event.batch_id] = numbers.union(event.retried)
+                net = compute_net(bic, member.list_trades(joined[event.batch_id]))
                 is_net = Counter({item.asset: item.net for item in event.positions}) == net
-                check("FrozenPositions", "the net of all trades", is_net, bic, event, net)
-                if trades:
-                    carrying_batch = event.batch_id
+                check("FrozenPositions", "the net of the joined trades", is_net, bic, event, net)
+                is_empty = event.carried_count == event.carried_cash == 0
+                check("FrozenPositions", "no carried trades", is_empty, bic, event)
             elif isinstance(event, Settled):
-                is_carrying = carrying_batch == event.batch_id
-                extra = set(event.retried).difference(carried if is_carrying else ())
-                check("FrozenPositions", "retries of carried trades", not extra, bic, event, extra)
-                if is_carrying:
-                    carried -= member.settled_numbers[event.batch_id]
-                    carrying_batch = None
+                extra = member.settled_numbers[event.batch_id] - joined[event.batch_id] - waiting
+                check("FrozenPositions", "a joined or waiting trade", not extra, bic, event, extra)
+                waiting -= joined[event.batch_id].union(event.retried)
+                for group in event.rolled:
+                    if group.reason.endswith(COVER_REASON_SUFFIXES):
+                        waiting.update(group.trade_numbers)
 
 
 def check_netting(history: History, report: Report) -> None:

@@ -70,7 +70,7 @@ def check_record(record: Record) -> Report:
         check_trades.check_cancellations,
         check_trades.check_trade_reads,
         check_batches.check_batch_order,
-        check_batches.check_carried_trades,
+        check_batches.check_calls,
         check_batches.check_netting,
         check_batches.check_replica_reads,
         check_batches.check_exclusion,

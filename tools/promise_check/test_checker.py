@@ -49,7 +49,9 @@ def build_pages(bic):
 
     def build_batch(batch_id, new_count, settled_count, retried, rolled, cancelled):
         units = {"EUR": -10 * sign, "X": sign}
-        trade_count = new_count + len(retried)
+        # Trade 3 waits for cover, and so is in no later call.
+        joined = [number for number in retried if number != 3]
+        trade_count = new_count + len(joined)
         positions = [Position(asset, unit * trade_count) for asset, unit in units.items()]
         transfers = [
             Movement(batch_id, "transfer", asset, other, unit * settled_count)
@@ -57,8 +59,7 @@ def build_pages(bic):
             if settled_count
         ]
         settled = Settled(batch_id, f"s{batch_id}", transfers, retried, rolled, cancelled, [])
-        carried_cash = units["EUR"] * len(retried)
-        call = FundingCalled(batch_id, 0, positions, retried, [], len(retried), carried_cash)
+        call = FundingCalled(batch_id, 0, positions, joined, [], 0, 0)
         return Page(10 * batch_id, batch_id, [call, settled])
 
     events = [Deposited("EUR", 100), Withdrawn("EUR", 7)] if bic == "A" else [Deposited("X", 9)]
@@ -249,9 +250,9 @@ CORRUPTIONS = {
     "one digest for all members": change_settlement(1, settlement_digest="other"),
     "a cancellation from the backlog": change_settlement(3, cancelled=[0]),
     "rolls from the batch": change_settlement(3, rolled=[RolledTrades("own_hold", [0])]),
-    "the net of all trades": change_call(2, positions=[]),
-    "the net of the carried trades": change_call(2, carried_cash=-10),
-    "retries of carried trades": change_call(2, retried=[1]),
+    "the net of the joined trades": change_call(2, positions=[]),
+    "no carried trades": change_call(2, carried_cash=-10),
+    "a joined or waiting trade": change_call(2, retried=[]),
     "a sum of zero": change_call(3, positions=[Position("EUR", 1)]),
     "the settled net": change_settlement(1, transfers=[]),
     "both sides": change_settlement(1, transfers=[HALF_PAYMENT]),
