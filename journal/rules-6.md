@@ -121,7 +121,7 @@ and a release's wait for queued rows. Compare-and-swap was rejected because a cl
 - **Standing caps** keep their increases apart, by version, and a debit draws the oldest first. A revocation takes only the increases before it, and a later-arriving increase from before it is superseded (F288). The ledger remembers the last 64 increases of a cap, and a revocation takes any before those.
 - Agreements, batch caps and the funding switch compare versions where rules 5 compare sequences.
 - The node keeps the version of its own submission with each pending trade, so a delayed cancellation is superseded however many rows follow it. Its only table of requests is that of rejected ids.
-- A row that a node takes before it has claimed an epoch gets its version at the claim. In doubt it therefore holds a released trade, and never lets a disputed one settle.
+- A row that a node takes before it has claimed an epoch gets that epoch at the claim, and keeps its position. In doubt it therefore holds a released trade, and never lets a disputed one settle.
 - The ledger never accepts a date below the retention floor, so it needs no id of that date. The node's books answer for a trade until the retention window has passed its finality (F308).
 
 ## The lease

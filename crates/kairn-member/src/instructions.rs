@@ -4,8 +4,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::ClientError;
 use kairn_outbox::RequestStart;
 use kairn_protocol::{
-    Command, Instruction, InstructionOutcome, Receipt, RequestKey, RequestVersion, TradeDate,
-    TradeId, TradeInstruction, TradeReference,
+    Command, Instruction, InstructionOutcome, Receipt, RequestKey, TradeDate, TradeId,
+    TradeInstruction, TradeNumber, TradeReference,
 };
 
 use crate::{Books, MemberError, context::Context};
@@ -28,8 +28,8 @@ type Item = Option<(TradeReference, TradeInstruction)>;
 fn create_item(
     books: &Books,
     InstructedTrade { trade_date, trade_id }: InstructedTrade,
-    (instruction, version): (Instruction, RequestVersion),
-) -> Item {
+    instruction: Instruction,
+) -> (TradeReference, TradeInstruction) {
     let pending = books.find_pending_by_key(trade_date, trade_id.compute_key());
     let number = pending.map(|pending| pending.trade.number);
     let instruction = match instruction {
@@ -37,17 +37,16 @@ fn create_item(
         Instruction::Release => TradeInstruction::Release {
             accepted_terms: number.and_then(|number| books.compute_terms_digest(number)),
         },
-        Instruction::Cancel
-            if number.and_then(|it| books.get_submission_version(it)) > Some(version) =>
-        {
-            return None;
-        }
         Instruction::Cancel => TradeInstruction::Cancel,
     };
-    Some((
-        number.map_or(TradeReference::Id(trade_date, trade_id), TradeReference::Number),
-        instruction,
-    ))
+    (number.map_or(TradeReference::Id(trade_date, trade_id), TradeReference::Number), instruction)
+}
+
+fn get_cancelled_number(item: &Item) -> Option<TradeNumber> {
+    match item {
+        Some((TradeReference::Number(number), TradeInstruction::Cancel)) => Some(*number),
+        _ => None,
+    }
 }
 
 impl Context {
@@ -122,18 +121,52 @@ impl Context {
             self.wait_for_log_end().await?;
         }
         let create_items = move |books: &Books| {
-            Vec::from_iter(
-                selected.into_iter().map(|it| create_item(books, it?, (instruction, version))),
-            )
+            let items = selected.into_iter().map(|it| Some(create_item(books, it?, instruction)));
+            let items = Vec::from_iter(items);
+            let is_later = |it: &TradeNumber| books.get_submission_version(*it) > Some(version);
+            let later = items.iter().filter_map(get_cancelled_number).filter(is_later).collect();
+            (items, later)
         };
-        let mut items = self.read_books(create_items).await;
+        let (mut items, mut later_numbers) = self.read_books(create_items).await;
+        self.order.remove_earlier_matches(&mut later_numbers, version);
         for (item, trade) in
             items.iter_mut().zip(trades).filter(|_| instruction == Instruction::Cancel)
         {
-            if self.order.has_later_release(&start, (trade.trade_date, trade.trade_id))? {
+            if get_cancelled_number(item).is_some_and(|it| later_numbers.contains(&it))
+                || self.order.has_later_release(&start, (trade.trade_date, trade.trade_id))?
+            {
                 *item = None;
             }
         }
+        if instruction == Instruction::Release {
+            self.remove_unseen_terms(&mut items, trades, start)?;
+        }
         Ok(items)
+    }
+
+    /// A release that began before the counterparty's trade arrived meant the member's own row. It must not end that
+    /// row's dispute.
+    fn remove_unseen_terms(
+        &self,
+        items: &mut [Item],
+        trades: &[InstructedTrade],
+        start: RequestStart,
+    ) -> Result<(), MemberError> {
+        let Some(first_number) = self.order.find_first_unread_trade(&start)? else { return Ok(()) };
+        for (item, InstructedTrade { trade_date, trade_id }) in items.iter_mut().zip(trades) {
+            let key = trade_id.compute_key();
+            // In this order, a row that is rejected meanwhile is found.
+            if let Some((
+                TradeReference::Number(number),
+                TradeInstruction::Release { accepted_terms },
+            )) = item
+                && *number >= first_number
+                && (self.outbox.list_queued_dates(key).contains(trade_date)
+                    || self.order.has_later_rejection(&start, *trade_date, key)?)
+            {
+                *accepted_terms = None;
+            }
+        }
+        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kairn_protocol::{
-    BatchId, DecodeError, LogIndex, RequestVersion, RowGroup, decode, encode,
+    BatchId, DecodeError, LogIndex, RequestVersion, RowGroup, TradeNumber, decode, encode,
     limits::MAX_GROUP_TRADES,
 };
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,8 @@ pub enum Record {
     Cursor(LogIndex),
     /// The earlier records of this format have everything that those of release 0.6.0 had.
     Converted,
+    /// The node has read its counterparties' trades up to this number.
+    LastNotice(TradeNumber),
 }
 
 impl Record {
@@ -67,7 +69,9 @@ impl Record {
             + match self {
                 Self::Rows { serial_steps, .. } => serial_steps.len(),
                 Self::Evidence { acknowledged, .. } => acknowledged.len(),
-                Self::Answered { .. } | Self::Cursor(_) | Self::Converted => 0,
+                Self::Answered { .. } | Self::Cursor(_) | Self::Converted | Self::LastNotice(_) => {
+                    0
+                }
             }
     }
 }
@@ -99,6 +103,7 @@ pub struct RecoveredRecords {
     pub unconverted_rows: Option<Vec<StoredRow>>,
     /// See [`Record::Cursor`]. A checkpoint of the books after it may hide the result of a row.
     pub cursor: Option<LogIndex>,
+    pub(crate) last_notice: TradeNumber,
     pub(crate) next_serial: u64,
     pub(crate) confirmed: StreamSequences,
     pub(crate) acknowledged: BTreeMap<u64, BatchId>,
@@ -125,6 +130,7 @@ impl RecoveredRecords {
             }
             Record::Cursor(cursor) => self.cursor = Some(cursor),
             Record::Converted => {}
+            Record::LastNotice(number) => self.last_notice = number,
         }
     }
 }
@@ -148,6 +154,8 @@ pub(crate) struct RecordWriter {
     pub stored_confirmed: StreamSequences,
     /// The cursor that the log must have, or 0, and whether it lacks that.
     pub cursor: (LogIndex, bool),
+    /// The same for [`Record::LastNotice`].
+    pub last_notice: (TradeNumber, bool),
     /// The number of `changed_rows` after which [`Record::Converted`] is due.
     pub unconverted_count: Option<usize>,
     pub live_indexes: Range<u64>,
@@ -176,6 +184,7 @@ impl RecordWriter {
                 evidence.groups.iter().map(|(key, it)| (*key, it.batch_id)).collect();
             (self.stored_confirmed, self.cursor.1) =
                 (StreamSequences::default(), self.cursor.0 > 0);
+            self.last_notice.1 = self.last_notice.0 > TradeNumber(0);
         }
         let row_count = self.changed_rows.len().min(MAX_BATCH_ROWS);
         let mut handles = Vec::from_iter(self.changed_rows.drain(..row_count));
@@ -207,6 +216,10 @@ impl RecordWriter {
             });
         }
         records.extend(std::mem::take(&mut self.cursor.1).then_some(Record::Cursor(self.cursor.0)));
+        records.extend(
+            std::mem::take(&mut self.last_notice.1)
+                .then_some(Record::LastNotice(self.last_notice.0)),
+        );
         self.unconverted_count =
             self.unconverted_count.map(|count| count.saturating_sub(row_count));
         records

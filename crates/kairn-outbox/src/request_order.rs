@@ -5,6 +5,7 @@
 //! rejection of its id, and a cancellation against a release.
 
 use std::{
+    collections::VecDeque,
     fmt,
     sync::{
         Arc,
@@ -12,14 +13,20 @@ use std::{
     },
 };
 
-use kairn_protocol::{MemberId, NodeEpoch, RequestVersion, TradeDate, TradeId, TradeKey};
+use kairn_protocol::{
+    MemberId, NodeEpoch, RequestVersion, TradeDate, TradeId, TradeKey, TradeNumber,
+};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{error::OutboxError, row::IdHash};
 
 /// An [`IdTable`] above this size evicts its older half. The other half must hold the largest request.
 const MAX_RECORDED_IDS: usize = 1 << 22;
+/// The length of [`RequestOrder::match_versions`], which then takes 4 MiB.
+const MAX_MATCH_VERSIONS: usize = 1 << 18;
+/// The length of [`RequestOrder::notices`].
+const MAX_NOTICE_POSITIONS: usize = 1 << 16;
 
 /// A value of a counter that only increases while the process runs.
 type Position = u64;
@@ -150,6 +157,12 @@ pub struct RequestOrder {
     rejections: Mutex<IdTable>,
     /// When the last release of each id began. A cancellation from before then must not apply.
     releases: Mutex<IdTable>,
+    /// The versions of the latest matches by number that are below their group's, which is the only one that the books
+    /// have. The oldest is first.
+    match_versions: Mutex<VecDeque<(TradeNumber, RequestVersion)>>,
+    /// Each request up to the position began before the node read its counterparties' trades from the number on. Both
+    /// ascend.
+    notices: Mutex<VecDeque<(Position, TradeNumber)>>,
 }
 
 impl RequestOrder {
@@ -158,7 +171,7 @@ impl RequestOrder {
         Arc::new(Self { process_id, ..Self::default() })
     }
 
-    fn take_position(&self) -> Position {
+    pub(crate) fn take_position(&self) -> Position {
         self.last_position.fetch_add(1, Ordering::Relaxed) + 1
     }
 
@@ -237,18 +250,18 @@ impl RequestOrder {
         Ok(start.token.flatten().map_or(start.arrival, |token| token.position))
     }
 
-    /// Returns the version of the request. It is 0 until the process has claimed an epoch.
+    /// Returns the version of the request. Until the process has claimed an epoch, its epoch is 0, unless it is that of
+    /// a first token.
     pub fn get_version(&self, start: &RequestStart) -> Result<RequestVersion, OutboxError> {
         let position = self.get_position(start)?;
         let epochs = self.epochs.lock();
         let claimed = epochs.as_ref().map_or(&[][..], |it| &it.claimed);
         let span = claimed.iter().rfind(|(first, _)| *first <= position).or(claimed.first());
-        let version = span.map_or(RequestVersion(0), |it| RequestVersion::new(it.1, position));
+        let version = span.map(|it| RequestVersion::new(it.1, position));
         let first_token = start.first_token.filter(|it| it.is_own_epoch);
         let first_version = first_token.map(|it| RequestVersion::new(it.epoch, it.position));
-        Ok(first_version
-            .filter(|it| it.epoch() > NodeEpoch(0))
-            .map_or(version, |it| it.min(version)))
+        let versions = first_version.filter(|it| it.epoch() > NodeEpoch(0)).into_iter();
+        Ok(versions.chain(version).min().unwrap_or(RequestVersion::new(NodeEpoch(0), position)))
     }
 
     /// Fails if a later request had `topic`. A key rotation also supersedes each one that has begun by now.
@@ -305,6 +318,52 @@ impl RequestOrder {
 
     pub fn has_later_submission(&self, start: &RequestStart) -> Result<bool, OutboxError> {
         Ok(self.submission_position.load(Ordering::Relaxed) > self.get_position(start)?)
+    }
+
+    /// Call it before the group is sent, with the matches whose versions are below the group's.
+    pub(crate) fn record_match_versions(&self, matches: &[(TradeNumber, RequestVersion)]) {
+        let mut versions = self.match_versions.lock();
+        let excess_count = (versions.len() + matches.len()).saturating_sub(MAX_MATCH_VERSIONS);
+        versions.drain(..excess_count);
+        versions.extend(matches);
+    }
+
+    /// Takes trades whose own row has a version above `version` in the books. Removes those whose row was an earlier
+    /// match, and only shared its group with a later one.
+    pub fn remove_earlier_matches(
+        &self,
+        numbers: &mut FxHashSet<TradeNumber>,
+        version: RequestVersion,
+    ) {
+        if !numbers.is_empty() {
+            for (number, _) in self.match_versions.lock().iter().filter(|it| it.1 <= version) {
+                numbers.remove(number);
+            }
+        }
+    }
+
+    /// Notes that the node has just read its counterparties' trades from `first_number` on, for the first time.
+    pub(crate) fn record_notices(&self, first_number: TradeNumber) {
+        let first_numbers = &mut *self.notices.lock();
+        let position = self.last_position.load(Ordering::Relaxed);
+        if first_numbers.back().is_none_or(|last| last.0 < position) {
+            first_numbers.push_back((position, first_number));
+        }
+        if first_numbers.len() > MAX_NOTICE_POSITIONS {
+            // For the oldest requests, more trades then count as unread.
+            first_numbers[1].1 = first_numbers[0].1;
+            first_numbers.pop_front();
+        }
+    }
+
+    /// Returns the first trade of a counterparty that the node has read since the request began.
+    pub fn find_first_unread_trade(
+        &self,
+        start: &RequestStart,
+    ) -> Result<Option<TradeNumber>, OutboxError> {
+        let (position, notices) = (self.get_position(start)?, self.notices.lock());
+        let index = notices.partition_point(|it| it.0 < position);
+        Ok(notices.get(index).map(|(_, number)| *number))
     }
 
     /// Call it before the release of `ids` is signed.

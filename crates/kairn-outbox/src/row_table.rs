@@ -1,14 +1,15 @@
 //! The rows that have no final result, each with the submissions that wait for it.
 //!
 //! The table holds one copy of a row. Two copies could get different results, so that a trade is reported
-//! rejected and then settles. Rows with one id and other contents are *variants*. Only the oldest may be signed.
+//! rejected and then settles. Rows with one id and other contents are *variants*. Only the oldest of each date may be
+//! signed.
 
 use std::{
     collections::{BTreeMap, hash_map::Entry},
     hash::BuildHasher,
 };
 
-use kairn_protocol::{RequestVersion, TradeNumber, TradeTerms};
+use kairn_protocol::{RequestVersion, TradeDate, TradeNumber, TradeTerms};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 
@@ -30,7 +31,7 @@ pub struct RowHandle {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RowPhase {
-    /// Behind an older variant.
+    /// Behind an older variant with its date.
     Blocked,
     /// In the [`crate::scheduler::Scheduler`].
     Queued,
@@ -62,10 +63,10 @@ pub(crate) struct QueuedRow {
 pub(crate) struct RowTable {
     rows: Slab<QueuedRow>,
     pub next_serial: u64,
-    /// The slot of the oldest row with each id.
+    /// The slot of one row with each id, which is the oldest of its date.
     oldest_slots: FxHashMap<IdHash, usize>,
-    /// The slots of all other rows, by id and serial, and by [`hash_contents`].
-    variant_slots: BTreeMap<(IdHash, u64), usize>,
+    /// The slots of all other rows, by id, date and serial, and by [`hash_contents`].
+    variant_slots: BTreeMap<(IdHash, TradeDate, u64), usize>,
     variant_contents: FxHashMap<u64, RowHandle>,
     /// The further waiters of a row, by serial.
     repeats: FxHashMap<u64, Vec<Waiter>>,
@@ -116,14 +117,38 @@ impl RowTable {
         self.rows.iter().map(|(slot, row)| RowHandle { serial: row.serial, slot }).collect()
     }
 
-    /// Returns the rows with `id_hash`, oldest first.
+    /// Returns the rows with `id_hash`.
     pub fn iter_variants(&self, id_hash: IdHash) -> impl Iterator<Item = RowHandle> {
         let oldest = self.oldest_slots.get(&id_hash).into_iter();
         let slots = oldest.flat_map(move |oldest| {
-            let others = self.variant_slots.range((id_hash, 0)..=(id_hash, u64::MAX));
-            [oldest].into_iter().chain(others.map(|(_, slot)| slot))
+            let all_dates = (TradeDate(0), TradeDate(u16::MAX));
+            [*oldest].into_iter().chain(self.iter_variant_slots(id_hash, all_dates))
         });
-        slots.map(|slot| self.get_handle(*slot))
+        slots.map(|slot| self.get_handle(slot))
+    }
+
+    /// Omits the slot in `oldest_slots`.
+    fn iter_variant_slots(
+        &self,
+        id_hash: IdHash,
+        (first_date, last_date): (TradeDate, TradeDate),
+    ) -> impl Iterator<Item = usize> {
+        let keys = (id_hash, first_date, 0)..=(id_hash, last_date, u64::MAX);
+        self.variant_slots.range(keys).map(|(_, slot)| *slot)
+    }
+
+    fn find_oldest_slot(&self, id_hash: IdHash, date: TradeDate) -> Option<usize> {
+        let slot = *self.oldest_slots.get(&id_hash)?;
+        match self.rows[slot].row.trade.trade_date == date {
+            true => Some(slot),
+            false => self.iter_variant_slots(id_hash, (date, date)).next(),
+        }
+    }
+
+    fn remove_variant_keys(&mut self, slot: usize) {
+        let QueuedRow { row, id_hash, serial, .. } = &self.rows[slot];
+        self.variant_slots.remove(&(*id_hash, row.trade.trade_date, *serial));
+        self.variant_contents.remove(&hash_contents(*id_hash, row));
     }
 
     pub fn find_equal_row(&self, id_hash: IdHash, row: &NewRow) -> Option<RowHandle> {
@@ -140,8 +165,7 @@ impl RowTable {
         (version, first_sequence): (RequestVersion, u64),
         waiter: Option<Waiter>,
     ) -> (RowHandle, &mut QueuedRow) {
-        let entry = self.rows.vacant_entry();
-        let handle = RowHandle { serial: self.next_serial, slot: entry.key() };
+        let handle = RowHandle { serial: self.next_serial, slot: self.rows.vacant_key() };
         self.next_serial += 1;
         let phase = match self.oldest_slots.entry(id_hash) {
             Entry::Vacant(oldest) => {
@@ -149,12 +173,14 @@ impl RowTable {
                 RowPhase::Queued
             }
             Entry::Occupied(_) => {
-                self.variant_slots.insert((id_hash, handle.serial), handle.slot);
+                let date = row.trade.trade_date;
+                let is_blocked = self.find_oldest_slot(id_hash, date).is_some();
+                self.variant_slots.insert((id_hash, date, handle.serial), handle.slot);
                 self.variant_contents.insert(hash_contents(id_hash, &row), handle);
-                RowPhase::Blocked
+                if is_blocked { RowPhase::Blocked } else { RowPhase::Queued }
             }
         };
-        let row = entry.insert(QueuedRow {
+        let row = self.rows.vacant_entry().insert(QueuedRow {
             row,
             id_hash,
             version,
@@ -182,21 +208,25 @@ impl RowTable {
         &mut self,
         handle: RowHandle,
     ) -> (QueuedRow, (Option<Waiter>, Vec<Waiter>), Option<RowHandle>) {
+        let (id_hash, mut successor) = (self.rows[handle.slot].id_hash, None);
+        let has_variants =
+            !self.variant_slots.is_empty() && self.iter_variants(id_hash).nth(1).is_some();
+        if !has_variants {
+            self.oldest_slots.remove(&id_hash);
+        } else if self.oldest_slots[&id_hash] == handle.slot {
+            let next = self.iter_variants(id_hash).nth(1).expect("the row has a variant");
+            self.remove_variant_keys(next.slot);
+            self.oldest_slots.insert(id_hash, next.slot);
+        } else {
+            self.remove_variant_keys(handle.slot);
+        }
         let mut removed = self.rows.remove(handle.slot);
-        let (id_hash, mut successor) = (removed.id_hash, None);
-        if removed.phase == RowPhase::Blocked {
-            self.variant_slots.remove(&(id_hash, handle.serial));
-            self.variant_contents.remove(&hash_contents(id_hash, &removed.row));
-        } else if let Some((&key, &slot)) =
-            self.variant_slots.range((id_hash, 0)..=(id_hash, u64::MAX)).next()
+        if has_variants
+            && removed.phase != RowPhase::Blocked
+            && let Some(slot) = self.find_oldest_slot(id_hash, removed.row.trade.trade_date)
         {
-            self.variant_slots.remove(&key);
-            self.variant_contents.remove(&hash_contents(id_hash, &self.rows[slot].row));
-            self.oldest_slots.insert(id_hash, slot);
             self.rows[slot].phase = RowPhase::Queued;
             successor = Some(self.get_handle(slot));
-        } else {
-            self.oldest_slots.remove(&id_hash);
         }
         let repeats =
             if self.repeats.is_empty() { None } else { self.repeats.remove(&handle.serial) };

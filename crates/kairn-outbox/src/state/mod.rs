@@ -32,6 +32,11 @@ use crate::{
 /// The `first_sequence` of a row that was taken before the node had a role. No recorded group answers it.
 const UNKNOWN_SEQUENCE: u64 = u64::MAX;
 
+/// A version without an epoch has a position of the process that stored it, which precedes all of this process.
+fn recover_version(version: RequestVersion) -> RequestVersion {
+    if version.epoch() == NodeEpoch(0) { RequestVersion(0) } else { version }
+}
+
 enum Phase {
     /// The node has no role yet. It takes rows, and signs nothing.
     Starting,
@@ -128,7 +133,8 @@ impl OutboxState {
         for (serial, StoredRow { row, version, first_sequence }) in recovered.rows {
             state.rows.next_serial = serial;
             let row = (IdHash::from_id(&row.trade.trade_id), row);
-            let (_, row) = state.rows.insert_row(row, (version, first_sequence), None);
+            let origin = (recover_version(version), first_sequence);
+            let (_, row) = state.rows.insert_row(row, origin, None);
             (row.is_stored, row.is_record_current) = (true, true);
         }
         state.rows.next_serial = recovered.next_serial;
@@ -136,6 +142,7 @@ impl OutboxState {
         state.evidence.answered = recovered.confirmed;
         state.writer.stored_confirmed = recovered.confirmed;
         state.writer.cursor = (recovered.cursor.unwrap_or(0), false);
+        state.writer.last_notice = (recovered.last_notice, false);
         for (&sequence, &batch_id) in &recovered.acknowledged {
             let group = AcknowledgedGroup { batch_id, outcome: None, is_in_stream: false };
             state.evidence.groups.insert(sequence, group);
@@ -144,7 +151,7 @@ impl OutboxState {
         if let Some(rows) = recovered.unconverted_rows {
             for StoredRow { row, version, first_sequence } in rows {
                 let row = (IdHash::from_id(&row.trade.trade_id), row);
-                state.add_row(row, (version, first_sequence), None);
+                state.add_row(row, (recover_version(version), first_sequence), None);
             }
             state.writer.unconverted_count = Some(state.writer.changed_rows.len());
             state.writer.acknowledged = recovered.acknowledged.into_iter().collect();
@@ -180,13 +187,19 @@ impl OutboxState {
         let mut handles = self.rows.list_handles();
         handles.sort_unstable();
         self.scheduler = Scheduler::default();
+        let max_version = RequestVersion::new(epoch, self.order.take_position());
         for &handle in &handles {
             let row = self.rows.get_row_mut(handle).expect("the handle is current");
             if row.phase == RowPhase::Queued {
                 self.scheduler.push_new_row(handle, now);
             }
-            if row.version.epoch() == NodeEpoch(0) {
-                (row.version, row.is_record_current) = (RequestVersion::new(epoch, 0), false);
+            let version = match row.version.epoch() {
+                NodeEpoch(0) => RequestVersion::new(epoch, row.version.0),
+                // Before the claim, a first token could name any epoch.
+                _ => row.version.min(max_version),
+            };
+            if version != row.version {
+                (row.version, row.is_record_current) = (version, false);
                 self.writer.changed_rows.push_back(handle);
             }
         }
@@ -294,8 +307,9 @@ impl OutboxState {
         };
         waiter.into_iter().for_each(|waiter| self.rows.add_repeat(handle, waiter));
         let first = self.rows.get_row_mut(handle).expect("the handle is current");
+        // A version without an epoch gets that of the coming claim.
         first.version =
-            if version.epoch() == NodeEpoch(0) { version } else { first.version.max(version) };
+            std::cmp::max_by_key(first.version, version, |it| (it.epoch() == NodeEpoch(0), *it));
         if first.phase != RowPhase::Signed {
             // The back office may be repeating it because of a rejection that this process has yet to read.
             first.first_sequence = first.first_sequence.max(first_sequence);

@@ -56,14 +56,14 @@ impl OutboxState {
         if selection.rows.is_empty() {
             return;
         }
-        let mut match_version = None;
+        let mut matches = Vec::new();
         let (rows, packed): (Vec<_>, Vec<_>) = (selection.rows.iter())
             .map(|&handle| {
                 let row = self.rows.get_row(handle).expect("the row was just selected");
                 let packed = match row.match_number {
                     TradeNumber(0) => row.row.to_terms_row(row.version),
                     number => {
-                        match_version = match_version.max(Some(row.version));
+                        matches.push((number, row.version));
                         Row::Match { number, digest: row.row.compute_match_digest(self.member) }
                     }
                 };
@@ -71,6 +71,9 @@ impl OutboxState {
             })
             .unzip();
         // The books take `first_version` for the version of each match.
+        let match_version = matches.iter().map(|(_, version)| *version).max();
+        matches.retain(|(_, version)| Some(*version) < match_version);
+        self.order.record_match_versions(&matches);
         let header = (selection.trade_date.unwrap_or_default(), (unread.end - unread.start) as u32);
         let group = RowGroup::pack_from_version(header, match_version, packed.iter());
         let fields =

@@ -52,6 +52,12 @@ impl ExpiredRow {
 impl OutboxState {
     /// Takes the counterparties' new trades in the member's stream.
     pub fn handle_notices(&mut self, notices: Vec<KnownTrade>, now: Instant) {
+        // After a restart or a rewind, the books read some trades again.
+        let is_new = |known: &&KnownTrade| known.number > self.writer.last_notice.0;
+        if let Some((first, last)) = notices.iter().find(is_new).zip(notices.last()) {
+            self.order.record_notices(first.number);
+            self.writer.last_notice = (last.number, true);
+        }
         if matches!(self.phase, Phase::Active(_)) {
             let unclaimed = self.compare_rows(notices, now);
             unclaimed.into_iter().for_each(|known| self.unmatched.insert_trade(known, now));

@@ -13,7 +13,7 @@ fn start_with_token(order: &RequestOrder, epoch: u32) -> RequestStart {
 fn versions_follow_the_tokens_across_a_renewal() {
     let order = RequestOrder::new(1);
     let mut starts = vec![start_with_token(&order, 0)];
-    assert_eq!(order.get_version(&starts[0]), Ok(RequestVersion(0)));
+    assert_eq!(order.get_version(&starts[0]).map(RequestVersion::epoch), Ok(NodeEpoch(0)));
     for epoch in [5, 6] {
         order.record_claim(NodeEpoch(epoch), true);
         let token = order.issue_token(NodeEpoch(epoch)).to_string();
