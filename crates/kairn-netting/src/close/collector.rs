@@ -28,7 +28,8 @@ impl CollectorShard {
     fn find_index(&mut self, number: TradeNumber) -> Option<u32> {
         let Self { records, by_number } = self;
         let hash_index = |index: &u32| hash_number(records[*index as usize].number);
-        by_number.reserve(records.len() - by_number.len(), hash_index);
+        // A rehash reads every record again, so the table is sized once for the expected batch.
+        by_number.reserve(records.capacity() - by_number.len(), hash_index);
         for index in by_number.len() as u32..records.len() as u32 {
             by_number.insert_unique(hash_index(&index), index, hash_index);
         }
@@ -54,6 +55,22 @@ impl Collector {
         let record = Record::from_trade(&trade);
         self.edges.update(&record, 1);
         self.shards[get_shard(trade.trade.instrument)].records.push(record);
+    }
+
+    /// Returns an empty collector with room for a little more than this one's trades, so that a batch like
+    /// this one is not copied as it grows.
+    pub fn create_successor(&self) -> Self {
+        let create_shard = |shard: &CollectorShard| CollectorShard {
+            records: Vec::with_capacity(shard.records.len() + shard.records.len() / 4),
+            by_number: HashTable::new(),
+        };
+        Self { shards: self.shards.iter().map(create_shard).collect(), edges: CashEdges::default() }
+    }
+
+    /// Starts to load what [`Self::add`] changes, for a caller that has several trades to add.
+    #[inline]
+    pub fn prefetch_trade(&self, trade: &Trade) {
+        self.edges.prefetch_pair(trade.buyer, trade.seller);
     }
 
     /// Moves all trades of `other` here. It copies only the smaller of the two, shard by shard.

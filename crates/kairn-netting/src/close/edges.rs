@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use kairn_protocol::MemberId;
+use kairn_protocol::{MemberId, prefetch_line};
 
 use super::record::Record;
 use crate::pairs::{count_pairs, get_pair_index};
@@ -40,6 +40,13 @@ impl CashEdges {
         for party in [buyer, seller] {
             self.totals[party.to_index()].trade_count += i64::from(sign);
         }
+    }
+
+    #[inline]
+    pub fn prefetch_pair(&self, buyer: MemberId, seller: MemberId) {
+        let pair = get_pair_index(buyer, seller);
+        prefetch_line(&self.nets, pair * size_of::<i128>());
+        prefetch_line(&self.trade_counts, pair * size_of::<u32>());
     }
 
     /// Adds the trades of `other` if `sign` is 1, and removes them if `sign` is -1.

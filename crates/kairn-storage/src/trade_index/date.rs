@@ -162,6 +162,7 @@ impl DateIndex {
             for memtable in self.memtables.read().iter() {
                 let memtable = memtable.read();
                 memtable.prefetch(hashes);
+                memtable.prefetch_entries(hashes);
                 for (position, hash) in (start..).zip(hashes) {
                     if let Some(found) = memtable.find_record(keys[position].1, *hash) {
                         records[position] = Some(found);

@@ -69,6 +69,20 @@ impl Memtable {
         }
     }
 
+    /// After [`Self::prefetch`]: loads the entry that each hash's first slot may name. A match finds one.
+    #[inline]
+    pub(super) fn prefetch_entries(&self, hashes: &[KeyHash]) {
+        for hash in hashes {
+            let slot = self.slots[self.get_first_slot(*hash)];
+            if slot != 0 && slot & !POSITION_MASK == (hash.0 as u32) << POSITION_BITS {
+                let end = size_of::<Entry>() * (slot & POSITION_MASK) as usize;
+                [size_of::<Entry>(), 1]
+                    .into_iter()
+                    .for_each(|it| prefetch_line(&self.entries, end - it));
+            }
+        }
+    }
+
     #[inline]
     pub(super) fn find_record(&self, key: TradeKey, hash: KeyHash) -> Option<TradeRecord> {
         let mut index = self.get_first_slot(hash);

@@ -43,9 +43,10 @@ impl TradeIntake {
         // Each row reads one of two tables that exceed the cache.
         for row in &group.rows {
             match row {
-                RowContent::Terms(row) => {
-                    self.agreements.prefetch_pair(rules.submitter, row.terms.counterparty)
-                }
+                RowContent::Terms(row) => match index.find_first_trade(row.lookup_index) {
+                    Some(record) => self.unmatched.prefetch_trade(record.number),
+                    None => self.agreements.prefetch_pair(rules.submitter, row.terms.counterparty),
+                },
                 RowContent::Match { number, .. } => self.unmatched.prefetch_trade(*number),
                 RowContent::InvalidId => {}
             }

@@ -218,7 +218,8 @@ impl CurrentSettlement {
     }
 
     pub(super) fn apply_changes(&mut self, changes: Vec<BookChange>, notices: &mut Notices) {
-        let mut matches = Vec::new();
+        let mut matches = Vec::with_capacity(2 * changes.len());
+        changes.iter().for_each(|change| self.book.prefetch_change(change));
         changes
             .into_iter()
             .for_each(|change| self.book.apply_change(change, &mut matches, notices));

@@ -71,6 +71,13 @@ impl BatchTrades {
         Self { batch_id, ..Self::default() }
     }
 
+    /// Returns the next batch, with room for a little more than this one's trades.
+    pub(super) fn create_successor(&self) -> Self {
+        let capacity = self.accepted.len() + self.accepted.len() / 4;
+        let (accepted, causes) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        Self { accepted, causes, ..Self::new(self.batch_id.next()) }
+    }
+
     /// `trade` must have the batch's next number. It counts as unmatched until it joins or is parked.
     #[inline]
     pub(super) fn accept_trade(&mut self, trade: &Trade, submitter: MemberId) {

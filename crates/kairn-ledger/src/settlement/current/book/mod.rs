@@ -19,7 +19,7 @@ pub(super) use self::{
     snapshot::BookSnapshot,
 };
 use crate::{
-    book_change::{PairTotal, PartyRecords, SubmittedTrade},
+    book_change::{BookChange, PairTotal, PartyRecords, SubmittedTrade},
     member_table::{get_or_extend, iter_member_ids},
     settlement::exported_state::ExportedTrade,
     trade_map::TradeMap,
@@ -105,6 +105,14 @@ impl Book {
     #[inline]
     pub fn accept_trade(&mut self, trade: &Trade, submitter: MemberId) {
         self.collecting.accept_trade(trade, submitter);
+    }
+
+    /// Starts to load what `change` will update, for a caller that has several to apply.
+    #[inline]
+    pub fn prefetch_change(&self, change: &BookChange) {
+        if let BookChange::Add(submitted) | BookChange::AddMatched(submitted) = change {
+            self.collector.prefetch_trade(&submitted.trade);
+        }
     }
 
     /// Adds a trade that has no instruction record, and needs no match.

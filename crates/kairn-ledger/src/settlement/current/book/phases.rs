@@ -34,8 +34,10 @@ impl Book {
             eligible.into_iter().for_each(|parked| self.update_trade(parked));
         }
         let batch_id = self.collecting.batch_id;
-        let trades = std::mem::replace(&mut self.collecting, BatchTrades::new(batch_id.next()));
-        let batch = std::mem::take(&mut self.collector).freeze(
+        let (next_trades, next_collector) =
+            (self.collecting.create_successor(), self.collector.create_successor());
+        let trades = std::mem::replace(&mut self.collecting, next_trades);
+        let batch = std::mem::replace(&mut self.collector, next_collector).freeze(
             batch_id,
             self.is_available.len(),
             parallelism,
