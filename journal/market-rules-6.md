@@ -46,3 +46,9 @@ The capacity is about 500,000/s: at twice that, the first four batches had 4.5 t
 
 Both serial stages are busy for 50 to 70% of the time at that rate, and `Settlement` also stops for 1.5 s in each close. One million needs each at about 0.6 µs.
 Under overload, light members' p99 was 31 s, the dealer's rows of the first batch waited longest, and its books fell 31 s behind. So target H is missed too.
+
+## Prefetches
+
+A profile on one host showed single loads with a tenth of both stages' time: the unmatched trade of a match by terms, its entry in the index's memtable, and the pair's cash edge. They are now prefetched, and a batch's lists start at the previous batch's size.
+The gain is not shown. `market` at 400,000/s on one 8-core replica, three alternating runs, had an ack p50 of 26.1, 26.0 and 25.7 ms before, and 24.3, 24.7 and 26.0 after. Finality p99 was 693, 512 and 585 ms before, and 470, 501 and 525 after.
+The script that should have read the two threads' times read none.
