@@ -35,7 +35,7 @@ row ──▶ accepted ──▶ unmatched ── match ──▶ | ──▶ pa
 **Calls and statements keep their types.** A call lists the batch's own trades that are not in it, and the earlier ones that join it. A statement keeps its rule: each trade that the batch
 accepted, or that is in `retried`, has settled unless `rolled` lists it. So the batch that accepts a parked trade lists it once, with its reason, and no later batch does. The member API's `settled` event, the daily
 statement and `kairn verify` then keep their meaning, and the books need no copy of the rules of eligibility. The first design let members derive the joined trades from the order of their events, and certified a digest
-of them. That saved about two bytes for each late trade, and would have changed every reader of a statement. Shortfalls leave the statement: the node computes them, and the exact reason, with `explain_rolls`.
+of them. That saved about two bytes for each late trade, and would have changed every reader of a statement. Shortfalls leave the statement: the node computes them, and the exact reason; see [books.md](books.md).
 
 ## Stages
 
@@ -121,7 +121,7 @@ and a release's wait for queued rows. Compare-and-swap was rejected because a cl
 - **Standing caps** keep their increases apart, by version, and a debit draws the oldest first. A revocation takes only the increases before it, and a later-arriving increase from before it is superseded (F288). The ledger remembers the last 64 increases of a cap, and a revocation takes any before those.
 - Agreements, batch caps and the funding switch compare versions where rules 5 compare sequences.
 - The node keeps the version of its own submission with each pending trade, so a delayed cancellation is superseded however many rows follow it. Its only table of requests is that of rejected ids.
-- A row that a node takes before it has claimed an epoch gets its version at the claim. In doubt it therefore holds a released trade, and never lets a disputed one settle.
+- A row that a node takes before it has claimed an epoch gets that epoch at the claim, and keeps its position. In doubt it therefore holds a released trade, and never lets a disputed one settle.
 - The ledger never accepts a date below the retention floor, so it needs no id of that date. The node's books answer for a trade until the retention window has passed its finality (F308).
 
 ## The lease
@@ -213,25 +213,17 @@ These remain:
 - A deferral is recorded again with each row that it defers. A node that resends deferred rows while later groups for that counterparty are unread is deferred for ever, so the outbox must read those first.
 - A row with an invalid id and a date outside the window gets `InvalidTradeId`. Rules 5 test the date first.
 
-**The audit** recomputes the streams' order, each row's result, matches, instruction records, caps, eligibility, calls and statements. Of the close it checks every round of exclusion, rules 1 to 3, each blocker, and the number of transfers.
+**The audit** recomputes the streams' order, each row's result, matches, instruction records, caps, eligibility, calls and statements. Of the close it checks every round of exclusion, its five rules, each blocker, and the number of transfers.
 
-- It does not check rules 4 and 5 of the close, a deferral's cause, or `backlog_digest`, which hashes the close's private decision.
-- No report says that a close was unfinished. The auditor skips rule 2 if the reported visits reach the least limit of completion, 2^22 and 16 for each new trade. That constant is in both crates.
+- It does not check a deferral's cause, or `backlog_digest`, which hashes the close's private decision.
+- It skips rules 2 and 4 if the report says that the close was unfinished, and counts those closes.
 - A parked trade costs a batch nothing, and a waiting one is read only when it changes. But each batch reads the least debit of every blocking position, and the netted legs of each member that the first round did not exclude.
   Reading only the positions whose cover changed would repeat the ledger's notes of changes, and a missing note is the defect that this check must find.
 - The audit's speed under rules 6 has not been measured.
 
 ## What is built
 
-No released build activates these rules: `Rules::NEWEST` is 5, so no replica reports them. The ledger's tests run them from a genesis, and across an activation.
+Networks run these rules from their genesis, or from an activation. [replica-rules-6.md](replica-rules-6.md), [outbox.md](outbox.md), [books.md](books.md) and [storage-format-3.md](storage-format-3.md) say where the
+parts differ from this design.
 
-| Part | State |
-|---|---|
-| Encoding, rows, results, instruction records | built, in `kairn-protocol` |
-| Ordered streams, deferrals, matching, instructions, versioned caps, the default agreement, the migration | built, in `kairn-ledger` |
-| The close, with calls, statements and snapshots | built, in `kairn-netting` and `kairn-ledger` |
-| The replica: final totals at `Settle`, the leader's order, dates, the refusal of old nodes, pinned index records, history tables, snapshot pages in files | not built |
-| The audit, with the activation | built, in `kairn-audit` |
-| Scenarios, by `kairn replay --rules 6` | built; [rules-6-cost.md](rules-6-cost.md) has the times |
-| The member's books and outbox, the checker | not built |
-| Statement bodies at `CloseFunding`, the lease, the business day, asset servicing | not built. A row with optional terms is rejected. |
+Not built: statement bodies at `CloseFunding`, the lease, the business day and asset servicing. A row with optional terms is rejected.

@@ -7,8 +7,9 @@ use std::{
 
 use kairn_protocol::{
     AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Capability, Command, CommandStream,
-    Digest, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey,
-    RequestVersion, Rules, TradeDate, TradeKey, TradeNumber, extend_movements_digest,
+    Digest, Holding, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey,
+    RequestKey, RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber,
+    extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,16 +46,6 @@ pub struct TradeInstructions {
     pub counterparty: PartyInstructions,
 }
 
-impl TradeInstructions {
-    /// Returns whether the trade is held or cancelled.
-    pub(crate) fn is_withheld(self) -> bool {
-        let Self { own, counterparty } = self;
-        own.is_held
-            || counterparty.is_held
-            || (own.is_cancel_requested && counterparty.is_cancel_requested)
-    }
-}
-
 #[derive(Clone, Debug)]
 pub(crate) enum AccountChange {
     Admitted(PublicKey),
@@ -76,6 +67,8 @@ pub(crate) enum AccountChange {
         is_disputing: bool,
     },
     IdRecordSet((TradeDate, TradeKey), Option<InstructionRecord>),
+    IdRejected(TradeDate, TradeId, MemberId),
+    SettlementResumed,
     /// The ledger no longer accepts the dates before this one.
     IdRecordsExpired(TradeDate),
     SequenceRecorded(u64),
@@ -88,6 +81,25 @@ pub(crate) enum AccountChange {
     PermissionsReset,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
+}
+
+impl AccountChange {
+    /// Returns whether it may park a trade, or end that.
+    pub fn affects_eligibility(&self) -> bool {
+        matches!(
+            self,
+            Self::Instructed { .. }
+                | Self::ConflictHeld(_)
+                | Self::RecordSet { .. }
+                | Self::EligibilityActivated(..)
+                | Self::AvailabilityChanged(..)
+                | Self::SuspensionChanged(_)
+                | Self::CommandApplied(
+                    Command::Hold { .. } | Command::Release { .. } | Command::Cancel { .. },
+                    _
+                )
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -121,6 +133,11 @@ pub(crate) struct CurrentAccount {
     pub records: Arc<BTreeMap<TradeNumber, InstructionRecord>>,
     /// Its records of ids that are not accepted yet.
     pub id_records: Arc<BTreeMap<(TradeDate, TradeKey), InstructionRecord>>,
+    /// See [`crate::Books::list_rejected_ids`]. Each has its counterparty.
+    pub rejected_ids: Arc<BTreeMap<(TradeDate, TradeKey), (TradeId, MemberId)>>,
+    /// After a loss of data, these last until settlement resumes, and until the member ends its recovery.
+    pub is_network_recovering: bool,
+    pub is_member_recovering: bool,
     pub default_agreement: AgreementLimit,
     /// The last `AvailabilityChanged` of each member. The activation makes each known member unavailable.
     pub availability: BTreeMap<MemberId, bool>,
@@ -168,25 +185,9 @@ pub(crate) struct Account {
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
     pub extension: AccountExtension,
-    /// Format 2 ends before it; see [`with_current`].
+    /// Format 2 lacks it, so the checkpoint stores it after the other fields.
     #[serde(skip)]
     pub current: CurrentAccount,
-}
-
-/// The encoding of a whole [`Account`].
-pub(crate) mod with_current {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(account: &Account, serializer: S) -> Result<S::Ok, S::Error> {
-        (account, &account.current).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Account, D::Error> {
-        Deserialize::deserialize(deserializer)
-            .map(|(account, current)| Account { current, ..account })
-    }
 }
 
 impl Account {
@@ -237,7 +238,13 @@ impl Account {
                     None => records.remove(id),
                 };
             }
+            &AccountChange::IdRejected(date, trade_id, counterparty) => {
+                let ids = Arc::make_mut(&mut self.current.rejected_ids);
+                ids.insert((date, trade_id.compute_key()), (trade_id, counterparty));
+            }
+            AccountChange::SettlementResumed => self.current.is_network_recovering = false,
             AccountChange::IdRecordsExpired(floor) => {
+                Arc::make_mut(&mut self.current.rejected_ids).retain(|(date, _), _| date >= floor);
                 Arc::make_mut(&mut self.current.id_records).retain(|(date, _), _| date >= floor)
             }
             AccountChange::SequenceRecorded(sequence) => {
@@ -264,6 +271,8 @@ impl Account {
             }
             AccountChange::RequestKeysActivated => self.activate_request_keys(),
             AccountChange::PermissionsReset => {
+                (self.current.is_network_recovering, self.current.is_member_recovering) =
+                    (true, true);
                 self.agreements.values_mut().for_each(|limit| *limit = limit.to_matched());
                 // A sequence of node epoch 0 would mark a stop that the ledger lacks.
                 let sequence = self.extension.switch_sequence.max(NodeEpoch(1).claim_sequence());
@@ -274,6 +283,19 @@ impl Account {
             AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
         }
         Ok(())
+    }
+
+    /// See [`crate::Books::compute_holdings`].
+    pub fn compute_holdings(&self) -> Vec<Holding> {
+        let (balances, caps) = (&self.balances, &self.standing_caps);
+        let assets: BTreeSet<_> = balances.iter_assets().chain(caps.iter_assets()).collect();
+        let to_holding = |asset| Holding {
+            asset,
+            balance: balances.get(asset),
+            reserved: 0,
+            standing_cap: caps.get(asset),
+        };
+        assets.into_iter().map(to_holding).collect()
     }
 
     pub fn compute_movements_digest(&self) -> Digest {
@@ -330,7 +352,9 @@ impl Account {
                 self.apply_instruction(*trade, Instruction::Release, true)
             }
             Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
+            Command::FinishRecovery => self.current.is_member_recovering = false,
             Command::ReportFundingEnabled { is_enabled } => {
+                self.current.is_member_recovering &= !is_enabled;
                 self.set_funding_switch(*is_enabled, origin.version.0)
             }
             // A member that was admitted after the activation has no other sign of it.

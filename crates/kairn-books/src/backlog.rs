@@ -1,10 +1,6 @@
 //! The member's rolled trades, and their nets. A batch reads only the trades that it lists.
 
-use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
     BacklogSummary, BatchId, FundingCall, RollReason, Side, TradeNumber, TradeTerms,
@@ -12,9 +8,9 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PendingTrade,
+    PendingTrade, TradeOutcome,
     key_index::KeyIndex,
-    legacy::carried::get_carried,
+    legacy::get_carried,
     net::{Net, NetTotals},
     outcomes::Outcomes,
     trade_table::TradeTable,
@@ -22,14 +18,13 @@ use crate::{
 
 /// The rolled trades, by the batch that acknowledged them. A clone shares them all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
+pub struct Backlog(pub(crate) Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
 
 /// Derived from the [`Backlog`] of the checkpoint.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BacklogNets {
+    /// The carried trades of rules 4 and 5.
     pub carried: NetTotals,
-    /// The carried trades that rolled for the member's own lack of cover.
-    pub uncovered: NetTotals,
     pub summary: BacklogSummary,
     /// The sum of [`get_waiting_payment`].
     pub waiting_payments: u128,
@@ -54,17 +49,6 @@ impl Backlog {
         self.0.values().map(|table| &**table)
     }
 
-    pub(crate) fn iter_tables_in(
-        &self,
-        batch_ids: RangeInclusive<BatchId>,
-    ) -> impl Iterator<Item = &TradeTable> {
-        self.0.range(batch_ids).map(|(_, table)| &**table)
-    }
-
-    pub(crate) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {
-        Arc::downgrade(&self.0)
-    }
-
     pub fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {
         self.0.get(&batch_id).map(|table| &**table)
     }
@@ -74,7 +58,7 @@ impl Backlog {
     }
 
     pub(crate) fn compute_nets(&self) -> BacklogNets {
-        let [mut carried, mut uncovered] = [(); 2].map(|()| Net::default());
+        let mut carried = Net::default();
         let (mut summary, mut waiting_payments) = (BacklogSummary::default(), 0);
         for table in self.iter_tables() {
             for index in table.iter_indexes(|_| true) {
@@ -83,25 +67,20 @@ impl Backlog {
                     get_waiting_payment(table.get_terms(index), table.get_roll_reason(index));
                 if table.is_carried(index) {
                     carried.add_trade(table.get_terms(index));
-                    if table.get_roll_reason(index).is_some_and(RollReason::is_own_shortage) {
-                        uncovered.add_trade(table.get_terms(index));
-                    }
                 }
             }
         }
-        BacklogNets {
-            carried: carried.compute_totals(),
-            uncovered: uncovered.compute_totals(),
-            summary,
-            waiting_payments,
-        }
+        BacklogNets { carried: carried.compute_totals(), summary, waiting_payments }
     }
 
     pub(crate) fn build_index(&self) -> KeyIndex {
         let mut index = KeyIndex::default();
         index.reserve(self.iter_tables().map(TradeTable::pending_count).sum());
-        for PendingTrade { trade, .. } in self.iter_pending() {
-            index.insert(trade.trade_id.compute_key(), trade.number);
+        for table in self.iter_tables() {
+            index.update_all(
+                table.iter_indexes(|_| true).map(|it| table.compute_entry(it)),
+                KeyIndex::insert,
+            );
         }
         index
     }
@@ -115,68 +94,55 @@ impl Backlog {
         key_index: &mut KeyIndex,
     ) {
         if let Some(carried) = get_carried(call) {
-            self.set_carried(call.retried.iter(), true);
-            self.set_carried(carried.withdrawn.iter(), false);
+            self.update_rows(call.retried.iter(), |table, index| table.set_carried(index, true));
+            self.update_rows(carried.withdrawn.iter(), |table, index| {
+                table.set_carried(index, false)
+            });
         }
+        let is_final = |row: &&(_, _, TradeOutcome)| row.2.get_roll_reason().is_none();
+        let is_index_rebuilt =
+            2 * outcomes.earlier.iter().filter(is_final).count() > key_index.count_entries();
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = self.get_table_mut(rows[0].0).expect("the table was located");
+            if !is_index_rebuilt {
+                let entries = rows.iter().filter(is_final).map(|row| table.compute_entry(row.1));
+                key_index.update_all(entries, KeyIndex::remove);
+            }
             for (_, index, outcome) in rows {
                 table.set_outcome(*index, outcome.get_roll_reason());
-                if outcome.get_roll_reason().is_none() {
-                    key_index.remove(
-                        table.get_rows().get_id(*index).compute_key(),
-                        table.get_number(*index),
-                    );
-                }
             }
             table.compact();
             if table.pending_count() == 0 {
                 Arc::make_mut(&mut self.0).remove(&rows[0].0);
             }
         }
+        if is_index_rebuilt {
+            *key_index = self.build_index();
+        }
         key_index.shrink();
         key_index.reserve(outcomes.new_rolled.len());
-        for (index, _) in &outcomes.new_rolled {
-            let key = new_trades.get_rows().get_id(*index).compute_key();
-            key_index.insert(key, new_trades.get_number(*index));
-        }
+        let entries = outcomes.new_rolled.iter().map(|(index, _)| new_trades.compute_entry(*index));
+        key_index.update_all(entries, KeyIndex::insert);
         if !outcomes.new_rolled.is_empty() {
             new_trades.retain_rolled(&outcomes.new_rolled);
             Arc::make_mut(&mut self.0).insert(call.batch_id, Arc::new(new_trades));
         }
     }
 
-    fn set_carried(&mut self, numbers: impl Iterator<Item = TradeNumber>, is_carried: bool) {
+    /// Passes the table and the index of each of the ascending, pending `numbers` to `update`.
+    pub(crate) fn update_rows(
+        &mut self,
+        numbers: impl Iterator<Item = TradeNumber>,
+        update: impl Fn(&mut TradeTable, usize),
+    ) {
         let mut numbers = numbers.peekable();
         while let Some(batch_id) = numbers.peek().map(|number| number.batch_id()) {
             let (table, mut index) = (self.get_table_mut(batch_id), 0);
             let table = table.expect("the table was located");
             while let Some(number) = numbers.next_if(|number| number.batch_id() == batch_id) {
                 index = table.find_pending(number, index).expect("the trade was located");
-                table.set_carried(index, is_carried);
+                update(table, index);
             }
         }
-    }
-}
-
-/// The encoding of a [`Backlog`] in a checkpoint, which also has the versions of the member's submissions.
-pub(crate) mod with_versions {
-    use kairn_protocol::RequestVersion;
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(backlog: &Backlog, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(backlog.0.iter().map(|(id, table)| (id, table, &table.versions)))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Backlog, D::Error> {
-        let tables: Vec<(BatchId, TradeTable, Vec<RequestVersion>)> =
-            Vec::deserialize(deserializer)?;
-        let tables = tables.into_iter().map(|(batch_id, mut table, versions)| {
-            table.versions = Arc::new(versions);
-            (batch_id, Arc::new(table))
-        });
-        Ok(Backlog(Arc::new(tables.collect())))
     }
 }

@@ -3,20 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, Rules,
-    TradeDate, TradeNumber,
+    BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, Parameters, RequestVersion,
+    Rules, TradeDate, TradeNumber,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
     Backlog,
     account::Account,
     calls::CancelledJoin,
+    explanation::Cover,
     late_trades::LateTrades,
     legacy::EarlyRequests,
-    shortfalls::{BatchCover, ShortageReasons},
-    trade_table::MatchState,
-    tried_batches::TriedBatch,
+    trade_table::{MatchState, TradeTable},
 };
 use crate::signers::SignerHistory;
 
@@ -32,10 +31,9 @@ pub struct Checkpoint {
     pub signers: SignerHistory,
     /// The date of the close of `settled_batch`.
     pub date: TradeDate,
-    #[serde(with = "crate::backlog::with_versions")]
+    #[serde(serialize_with = "serialize_backlog", deserialize_with = "deserialize_backlog")]
     pub backlog: Backlog,
-    pub(crate) shortfalls: Vec<(AssetId, u128)>,
-    #[serde(with = "crate::account::with_current")]
+    #[serde(serialize_with = "serialize_account", deserialize_with = "deserialize_account")]
     pub(crate) account: Account,
     pub extension: CheckpointExtension,
 }
@@ -78,22 +76,8 @@ pub struct CheckpointExtension {
     /// In ascending order of batch and number.
     pub(crate) cancelled_joins: Vec<CancelledJoin>,
     pub(crate) settings: Settings,
-    /// Present only from rules 4.
-    pub(crate) shortage_reasons: Option<ShortageReasons>,
-    /// The cover of the last informative batch, if `settled_batch` lacked the backlog or `tried_batches` has
-    /// an item. Otherwise the stream rebuilds it, and the encoding ends before this field, as that of 0.5.0 does.
-    #[serde(
-        deserialize_with = "kairn_protocol::read_optional_end",
-        skip_serializing_if = "Option::is_none"
-    )]
-    pub(crate) last_cover: Option<Arc<BatchCover>>,
-    /// The last batch with the backlog, unless `last_cover` is its cover, and the recent batches without the
-    /// backlog whose rolled trades no batch carries yet. Empty before rules 4.
-    #[serde(
-        deserialize_with = "kairn_protocol::read_optional_end",
-        skip_serializing_if = "Vec::is_empty"
-    )]
-    pub(crate) tried_batches: Vec<TriedBatch>,
+    /// What the close of `settled_batch` left, if a trade is unsettled after it.
+    pub(crate) cover: Option<Arc<Cover>>,
 }
 
 impl Checkpoint {
@@ -106,7 +90,6 @@ impl Checkpoint {
             signers: SignerHistory::new(genesis),
             date: TradeDate(0),
             backlog: Backlog::default(),
-            shortfalls: Vec::new(),
             account: Account::new(Rules::new(genesis.rules_version)),
             extension: CheckpointExtension {
                 settings: Settings::from(&genesis.parameters),
@@ -130,4 +113,29 @@ impl Checkpoint {
             }
         }
     }
+}
+
+/// Unlike a date's opening, the checkpoint has the versions of the member's submissions.
+fn serialize_backlog<S: Serializer>(backlog: &Backlog, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(backlog.0.iter().map(|(id, table)| (id, table, &table.versions)))
+}
+
+fn deserialize_backlog<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Backlog, D::Error> {
+    let tables: Vec<(BatchId, TradeTable, Vec<RequestVersion>)> = Vec::deserialize(deserializer)?;
+    let tables = tables.into_iter().map(|(batch_id, mut table, versions)| {
+        table.versions = Arc::new(versions);
+        (batch_id, Arc::new(table))
+    });
+    Ok(Backlog(Arc::new(tables.collect())))
+}
+
+fn serialize_account<S: Serializer>(account: &Account, serializer: S) -> Result<S::Ok, S::Error> {
+    (account, &account.current).serialize(serializer)
+}
+
+fn deserialize_account<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Account, D::Error> {
+    Deserialize::deserialize(deserializer).map(|(mut account, current): (Account, _)| {
+        account.current = current;
+        account
+    })
 }

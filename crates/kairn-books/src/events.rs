@@ -120,6 +120,9 @@ impl Books {
                 self.add_change(AccountChange::PermissionsReset)?;
                 update.has_funding_changed = true;
             }
+            Event::PauseChanged { is_paused: false } => {
+                self.add_change(AccountChange::SettlementResumed)?
+            }
             Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
@@ -136,8 +139,6 @@ impl Books {
             }
             // The checkpoint already holds the outcome of the batches that froze before its cursor.
             Event::Settled(certified) => {
-                self.settled_rules = Rules::new(certified.certificate.result.rules_version);
-                self.last_statement_batch = certified.certificate.result.batch_id;
                 if certified.certificate.result.batch_id > self.checkpoint.settled_batch {
                     self.settle_batch(log_index, *certified, observer, update)?;
                 }
@@ -160,6 +161,9 @@ impl Books {
     }
 
     pub(crate) fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
+        if change.affects_eligibility() {
+            self.invalidate_shortfalls();
+        }
         self.account.apply_change(&change)?;
         self.collecting.changes.push(change);
         Ok(())

@@ -22,6 +22,7 @@ use super::{
     error::{ApiError, Query},
     event_views::{CheckedEvent, count_items, describe_event},
     freshness::run_until_stopped,
+    shortfalls::explain_statement,
     state::{ApiState, NETWORK_TIMEOUT},
     types::{EventPage, U128},
 };
@@ -123,9 +124,13 @@ async fn build_response(
     limit: usize,
 ) -> Result<Response, ApiError> {
     let (checked, cursor) = run_with_timeout(read_page(&state, &node, after, limit)).await?;
-    let response = state.convert(&node, checked, move |names, checked: &Vec<_>| {
-        let mut events = Vec::new();
-        checked.iter().for_each(|event| describe_event(names, event, &mut events));
+    let response = state.convert(&node, checked, move |names, checked: &Vec<IndexedEvent>| {
+        let (mut events, mut entry_events) = (Vec::new(), Vec::new());
+        // A page can end after any log entry, so only the events of one entry may be merged.
+        for entry in checked.chunk_by(|left, right| left.0 == right.0) {
+            entry.iter().for_each(|(_, event)| describe_event(names, event, &mut entry_events));
+            events.append(&mut entry_events);
+        }
         Json(EventPage { events, next_cursor: cursor.into() }).into_response()
     });
     response.await
@@ -136,7 +141,7 @@ async fn read_page(
     node: &MemberNode,
     after: Cursor,
     limit: usize,
-) -> Result<(Vec<CheckedEvent>, Cursor), ApiError> {
+) -> Result<(Vec<IndexedEvent>, Cursor), ApiError> {
     let books = node.context().books.read().await;
     let (end, signers) = (Cursor::from_books(node, &books), books.checkpoint().signers.clone());
     drop(books);
@@ -168,7 +173,7 @@ async fn read_page(
             break;
         }
         if let CheckedEvent::Other(Event::FundingCalled(call)) = &mut event
-            && call.carried.is_some()
+            && kairn_member::books::get_carried(call).is_some()
         {
             call.positions = find_full_positions(node, call).await?;
             position_count += call.positions.len();
@@ -176,7 +181,10 @@ async fn read_page(
                 next.log_index = log_index;
             }
         }
-        page.push(event);
+        if let CheckedEvent::Settled(statement, result) = &mut event {
+            explain_statement(node, result, statement).await?;
+        }
+        page.push((log_index, event));
     }
     Ok((page, next))
 }
@@ -202,8 +210,9 @@ fn check_events(
             Event::Settled(certified) => {
                 let signers =
                     signers.truncate(&state.genesis, certified.certificate.result.batch_id);
-                let digest = signers.verify(&certified.certificate)?;
-                CheckedEvent::Settled(Box::new(certified.open_statement(member)?), digest)
+                signers.verify(&certified.certificate)?;
+                let statement = Box::new(certified.open_statement(member)?);
+                CheckedEvent::Settled(statement, Box::new(certified.certificate.result))
             }
             event => CheckedEvent::Other(event),
         };

@@ -15,21 +15,26 @@ use crate::{
 };
 
 /// The newest rules whose events the books can follow.
-const SUPPORTED_RULES: Rules = Rules::new(5);
+const SUPPORTED_RULES: Rules = Capability::EligibleTrades.first_rules();
 const _: () = assert!(SUPPORTED_RULES.includes(Rules::NEWEST));
 /// The oldest rules under which the node runs. It has no code to send commands under earlier ones.
-const REQUIRED_RULES: Rules = Capability::IdInstructions.first_rules();
+const REQUIRED_RULES: Rules = Capability::OrderedStreams.first_rules();
+/// The rules from which the ledger activates [`REQUIRED_RULES`].
+const PREVIOUS_RULES: Rules = Capability::RowQuotas.first_rules();
 const REPORT: Command = Command::ReportRules { version: SUPPORTED_RULES.version() };
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const ROW_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a starting node waits for an activation, if it does. The API gives it to each request.
 pub type ActivationProblem = Mutex<Option<String>>;
 
-/// Waits until [`REQUIRED_RULES`] are active, and returns whether it had to. It does not open the outbox, which keeps its trades.
+/// Waits until [`REQUIRED_RULES`] are active, and returns whether it had to. It changes no file, so release 0.6.0
+/// can still run on the directory.
 ///
-/// Meanwhile a node that would start as the active one reports its rules, which the activation needs.
-pub async fn wait_for_required_rules(
+/// A network that was restored from before [`PREVIOUS_RULES`] activates those first, for which it needs the report
+/// of a node that would start as the active one.
+pub(crate) async fn wait_for_required_rules(
     client: &Client,
     disk: &Arc<Disk>,
     (member, is_standby): (MemberId, bool),
@@ -40,20 +45,24 @@ pub async fn wait_for_required_rules(
         if Rules::new(network.rules_version).includes(REQUIRED_RULES) {
             return Ok(problem.lock().take().is_some());
         }
+        let has_previous_rules = Rules::new(network.rules_version).includes(PREVIOUS_RULES);
+        let next_rules = if has_previous_rules { SUPPORTED_RULES } else { PREVIOUS_RULES };
         let message = format!(
             "the member node needs rules {REQUIRED_RULES}, and the network has rules {}; it waits \
-             until the operator runs `kairn operator activate-rules {SUPPORTED_RULES}`",
+             until the operator runs `kairn operator activate-rules {next_rules}`",
             network.rules_version
         );
         if problem.lock().replace(message.clone()).as_ref() != Some(&message) {
             tracing::warn!(%member, "{message}");
         }
         let view = retry_query(|| client.get_node(member)).await?;
-        if network.accepts_member_reports
-            && !Rules::new(view.reported_rules).includes(SUPPORTED_RULES)
+        if next_rules == PREVIOUS_RULES
+            && network.accepts_member_reports
+            && !Rules::new(view.reported_rules).includes(PREVIOUS_RULES)
             && find_start_role(disk, is_standby, &view).await? == NodeRole::Active
         {
-            match client.execute(&REPORT).await {
+            match client.execute(&Command::ReportRules { version: PREVIOUS_RULES.version() }).await
+            {
                 Err(error @ ClientError::UnknownKey(_)) => return Err(error.into()),
                 Err(error) => tracing::warn!(%member, %error, "cannot report the node's rules"),
                 Ok(_) => {}
@@ -63,16 +72,26 @@ pub async fn wait_for_required_rules(
     }
 }
 
-/// Reports the rules of a running node. The operator cannot activate newer rules than every member has
-/// reported, or reinstate a member that lacks them.
-pub async fn report_rules(context: &Context, genesis_rules: Rules) -> Result<(), MemberError> {
+/// Reports the node's rules. After an activation, none of the member's trades settles until then, so the report
+/// follows the rows that the node has recovered, which may dispute a trade.
+pub(crate) async fn report_rules(
+    context: &Context,
+    genesis_rules: Rules,
+) -> Result<(), MemberError> {
     let Context { client, member, .. } = context;
+    let end_serial = context.outbox.read(|outbox| outbox.get_next_serial());
     while !genesis_rules.includes(SUPPORTED_RULES) {
         context.wait_until_acting().await;
         let reported_rules = retry_query(|| client.get_node(*member)).await?.reported_rules;
-        if Rules::new(reported_rules).includes(SUPPORTED_RULES)
-            || context.send_policy_command(REPORT, None).await?
-        {
+        // A report from before the activation does not count.
+        let is_available = context.books.read().await.is_available(*member) != Some(false);
+        if is_available && Rules::new(reported_rules).includes(SUPPORTED_RULES) {
+            break;
+        }
+        while context.outbox.read(|outbox| outbox.has_unchecked_rows(end_serial)) {
+            tokio::time::sleep(ROW_POLL_INTERVAL).await;
+        }
+        if context.send_policy_command(REPORT, None).await? {
             break;
         }
         tokio::time::sleep(REPORT_RETRY_INTERVAL).await;

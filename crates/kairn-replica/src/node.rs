@@ -5,10 +5,11 @@ use std::sync::{Arc, atomic::AtomicBool};
 use kairn_consensus::Consensus;
 use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
-use kairn_ledger::{Admission, Directory, FinalTotals, Settlement, SettlementOptions};
+use kairn_ledger::{Admission, Directory, FinalTotals, Proposal, Settlement, SettlementOptions};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
-    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey, TradeDate,
+    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, ReplicaKey, Rules,
+    SecretKey, TradeDate,
 };
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
@@ -22,6 +23,7 @@ use crate::{
     leader::ProposalQueue,
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
+    pipeline::EarlyPreparation,
     read_pacer::ReadPacer,
     relay::Relay,
     snapshot::Snapshots,
@@ -42,6 +44,7 @@ pub(crate) struct Node {
     pub admission: Mutex<Admission>,
     pub settlement: Mutex<Settlement>,
     pub directory: RwLock<Arc<Directory>>,
+    pub early_preparation: Arc<EarlyPreparation>,
     pub trade_index: RwLock<TradeIndexReader>,
     pub history: HistoryHandle,
     pub durability: Durability,
@@ -62,7 +65,9 @@ pub(crate) struct Node {
 
     pub admission_progress: watch::Sender<AdmissionProgress>,
     pub settlement_progress: watch::Sender<SettlementProgress>,
-    /// See [`Settlement::get_final_totals`]. `Admission` waits for them at each `Settle`.
+    /// The last closed batch's result and signers. `settlement` stays locked for a while after it has both.
+    pub last_result: Mutex<Option<(Arc<Proposal>, Vec<ReplicaKey>)>>,
+    /// Those of the last closed batch; see [`Admission::get_late_batch`].
     pub final_totals: watch::Sender<Option<Arc<FinalTotals>>>,
     /// Changes only when a batch changes phase.
     pub pipeline: watch::Sender<PipelineView>,
@@ -70,8 +75,8 @@ pub(crate) struct Node {
     pub funding_answers: Mutex<FundingAnswers>,
     /// See [`Admission::list_signer_sets`].
     pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
-    /// Signals that history has funding calls or statements, which subscribers get without delay.
-    pub urgent_events: watch::Sender<()>,
+    /// The index of history's newest funding calls or statements, which subscribers get without delay.
+    pub urgent_index: watch::Sender<LogIndex>,
     /// Whether the replica is in contact with a majority and has caught up. It then answers
     /// members, but reports itself serving only if it also has no pending repair.
     pub is_serving: watch::Sender<bool>,
@@ -93,7 +98,8 @@ pub(crate) struct AdmissionProgress {
     pub history_epoch: HistoryEpochId,
     /// `None` before rules 5, which lack `ReportDate`.
     pub ledger_date: Option<TradeDate>,
-    pub has_ordered_streams: bool,
+    /// The active rules, once the state is loaded.
+    pub rules: Option<Rules>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -168,6 +168,12 @@ pub(crate) async fn run_replica_with_console(
     relay.update_directory(state.admission.directory());
     let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };
     consensus_config.payload_codec = Some(Arc::new(codec));
+    let (early_preparation, appended_entries) = pipeline::EarlyPreparation::new();
+    let early_preparation = Arc::new(early_preparation);
+    // On one core it would delay the replication, and verify fewer signatures at a time.
+    if core_count > 1 {
+        consensus_config.append_observer = Some(early_preparation.clone());
+    }
     consensus_config.bootstrap_deadline_ms =
         backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
     consensus_config.restored_replicas = backup::find_restored_replicas(
@@ -220,7 +226,9 @@ pub(crate) async fn run_replica_with_console(
         attestations: Default::default(),
         intake: Default::default(),
         proposals: Default::default(),
+        last_result: Mutex::default(),
         final_totals: Default::default(),
+        early_preparation,
         broadcast,
         relay,
         metrics: Default::default(),
@@ -231,7 +239,7 @@ pub(crate) async fn run_replica_with_console(
         settlement_progress: watch::Sender::default(),
         pipeline: watch::Sender::default(),
         signer_sets: Mutex::default(),
-        urgent_events: watch::Sender::default(),
+        urgent_index: watch::Sender::default(),
         is_serving: watch::Sender::default(),
         funding_answers: Mutex::default(),
         serving_change_time: Mutex::default(),
@@ -243,7 +251,14 @@ pub(crate) async fn run_replica_with_console(
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let supervisor =
         Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
-    pipeline::start_stages(&node, &supervisor, output, state.trade_index, history, state.index);
+    pipeline::start_stages(
+        &node,
+        &supervisor,
+        (appended_entries, output),
+        state.trade_index,
+        history,
+        state.index,
+    );
     if let Some(console) = console {
         console.attach_node(&node);
     }

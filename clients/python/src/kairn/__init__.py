@@ -40,6 +40,7 @@ from .models import (
     AgreementLimit,
     AgreementMode,
     Balances,
+    DefaultAgreement,
     FundingCall,
     Holding,
     Instruction,
@@ -59,6 +60,7 @@ from .models import (
     TradeDetails,
     TradeReference,
     TradeResult,
+    TradeWithOptions,
 )
 from .statements import (
     BalanceLine,
@@ -84,6 +86,7 @@ __all__ = [
     "Balances",
     "ConflictHeld",
     "CursorAbandonedError",
+    "DefaultAgreement",
     "Deposited",
     "Event",
     "EventPage",
@@ -131,6 +134,7 @@ __all__ = [
     "TradeReference",
     "TradeRejected",
     "TradeResult",
+    "TradeWithOptions",
     "UnavailableError",
     "UnknownEvent",
     "VerificationError",

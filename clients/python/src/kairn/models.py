@@ -65,6 +65,18 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
         check_amount("amount", self.amount)
 
 
+class TradeWithOptions(Trade, frozen=True, kw_only=True):
+    """A trade with optional fields. `Trade` lacks them, so that its `asdict` keeps its keys."""
+
+    # Whether the member holds the trade from its submission on. It is no term of the trade.
+    hold: bool = False
+
+    def __post_init__(self) -> None:
+        Trade.__post_init__(self)
+        if type(self.hold) is not bool:
+            raise TypeError(f"hold must be a bool, not {self.hold!r}")
+
+
 class TradeResult(msgspec.Struct, frozen=True, gc=False):
     trade_id: str
     # `MemberClient.submit_trades` retries `queued` and `unknown`, and never returns them.
@@ -172,6 +184,15 @@ class Agreement:
     submitter: str
     limit: AgreementLimit
     mode: AgreementMode
+
+
+@dataclass(frozen=True, slots=True)
+class DefaultAgreement:
+    """The matched agreement with each member for which this one has set none."""
+
+    # "revoked" if the member has no default agreement.
+    limit: AgreementLimit
+    revoked_submitters: list[str]
 
 
 @dataclass(frozen=True, slots=True)

@@ -28,7 +28,10 @@ async fn stopped_funding_survives_a_restart_and_resumes() {
     wait_for_batches(&buyer, 3).await;
     assert_eq!(list_roll_reasons(&buyer).await, [Some(RollReason::OwnNotAuthorised)]);
     assert_eq!(list_roll_reasons(&seller).await, [Some(RollReason::CounterpartyCash)]);
-    assert_eq!(buyer.read_books(|books| books.shortfalls().to_vec()).await, [(AssetId::CASH, 10)]);
+    assert_eq!(
+        buyer.read_books(|books| books.prepare_shortfalls()()).await.amounts,
+        [(AssetId::CASH, 10)]
+    );
     buyer.set_funding_enabled(true).await.unwrap();
     wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 10, 0).await;
@@ -58,7 +61,7 @@ async fn holds_a_trade_until_the_back_office_has_its_own_record() {
     let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
     let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    buyer.execute_command(create_hold(trade), None).await.unwrap();
     submit_trades(&buyer, 2..4).await;
     wait_for_batches(&buyer, 2).await;
     assert_eq!(
@@ -76,7 +79,7 @@ async fn holds_a_trade_until_the_back_office_has_its_own_record() {
 #[tokio::test(start_paused = true)]
 async fn commands_pass_trades_that_stay_refused_beyond_the_sequence_window() {
     let mut fixture =
-        Fixture::start(4, Parameters { max_pending_trades: 5, ..create_parameters() }).await;
+        Fixture::start(4, Parameters { max_pending_trades: 4 * 5, ..create_parameters() }).await;
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     buyer.set_funding_enabled(false).await.unwrap();
     submit_trades(&buyer, 0..5).await;

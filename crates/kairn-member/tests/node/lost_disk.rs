@@ -39,7 +39,7 @@ async fn checkpoint_keeps_the_debits_holds_and_switch_and_older_statements_follo
     let policy = FundingPolicy { daily_cash_limit: Some(50), ..UNLIMITED_FUNDING };
     let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..4).await[0] else { panic!() };
-    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    buyer.execute_command(create_hold(trade), None).await.unwrap();
     wait_for_batches(&buyer, 2).await;
     buyer.set_funding_enabled(false).await.unwrap();
     for _ in 0..2 {
@@ -73,4 +73,17 @@ async fn altered_or_foreign_checkpoint_is_ignored() {
         assert_buyer_books(&buyer, 20, 0).await;
     }
     assert_eq!(fixture.connect("operator").store_checkpoint("copy".into()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_keep_a_checkpoint_above_64_mib_only_for_a_member_with_a_backlog() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let copy = bytes::Bytes::from(vec![1; (64 << 20) + 1000]);
+    assert_eq!(buyer.client().store_checkpoint(copy.clone()).await, 0);
+    // The seller has no node, so these trades wait.
+    submit_trades(&buyer, 0..4).await;
+    wait_for_batches(&buyer, 2).await;
+    assert_eq!(buyer.client().store_checkpoint(copy.clone()).await, 2);
+    assert!(buyer.client().load_checkpoints().await.iter().any(|it| *it == copy));
 }

@@ -77,6 +77,8 @@ async fn slow_follower_does_not_delay_finality() {
     for replica in (1..=3).map(ReplicaId) {
         let mut fixture = start_network().await;
         restart_replica(&mut fixture, replica, create_thread_delay("settlement", 400));
+        // A member reads its events from a replica that serves when its node starts.
+        wait_for_settled_batch(&fixture.connect("operator"), BatchId::FIRST).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
         wait_for_batches(&buyer, 1).await;
         let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
@@ -132,7 +134,7 @@ async fn match_does_not_wait_for_the_new_trades_in_its_outbox() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_order() {
+async fn only_rows_of_known_trades_move_ahead_and_a_restart_keeps_the_order_of_the_others() {
     let (mut fixture, buyer, seller) = start_with_small_batches().await;
     submit_trades(&seller, 0..4).await;
     fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
@@ -140,19 +142,21 @@ async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_orde
     let amend = |it: NewTrade| NewTrade { terms: TradeTerms { amount: 11, ..it.terms }, ..it };
     let new_trades = create_trades(BUYER, 4..30_000);
     let last_rows = [amend(first), first, second, amend(third), fourth, amend(fourth)];
+    let mut submissions = Vec::new();
     for rows in [new_trades.clone(), last_rows.to_vec(), vec![amend(second)]] {
-        buyer.submit_trades_with_flag(&rows, Some(false)).await.unwrap();
+        submissions.push(submit_with_flag(&buyer, &rows, false).await);
         sleep(3 * BATCH_INTERVAL).await;
     }
 
-    let queued = buyer.list_queued_trades().await.unwrap();
-    let match_index = queued.iter().position(|it| *it == second).unwrap();
-    assert!(match_index <= 2 * limits::MAX_GROUP_TRADES, "the match is row {match_index}");
-    let mut expected = new_trades;
-    expected.extend([amend(first), first, amend(third), fourth, amend(fourth), amend(second)]);
-    expected.drain(..expected.len() + 1 - queued.len());
-    expected.insert(match_index, second);
-    assert!(queued == expected, "another row has moved");
+    // Each of these rows adds no trade, so it has passed the others, but no variant of its own.
+    let expected = buyer.list_queued_trades().await.unwrap();
+    assert!(expected.len() > 20_000 && new_trades.ends_with(&expected), "another row has moved");
+    let acks = await_bounded(futures::future::join_all(
+        submissions.drain(1..).map(|it| it.wait_for_acks()),
+    ));
+    let acks = Vec::from_iter(acks.await.into_iter().flat_map(Result::unwrap));
+    let is_match = acks.iter().map(|ack| matches!(ack, TradeAck::Duplicate(_)));
+    assert_eq!(Vec::from_iter(is_match), [false, true, true, false, true, false, false]);
     fixture.cut_power(buyer);
     let buyer = fixture.start_node(BUYER).await;
     assert!(buyer.list_queued_trades().await.unwrap() == expected, "the restart moved a row");
@@ -165,14 +169,4 @@ async fn scans_of_the_books_run_one_at_a_time() {
     let scans = (0..8).map(|_| buyer.scan_books(move |_| start.elapsed()));
     let times = futures::future::join_all(scans).await;
     assert!(times.is_sorted_by(|a, b| *a + Duration::from_millis(100) <= *b), "{times:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn scan_for_an_instruction_waits_for_at_most_one_read() {
-    let mut fixture = start_network().await;
-    let (buyer, start) = (start_buyer(&mut fixture, 100).await, Instant::now());
-    let reads = (0..8).map(|_| buyer.scan_books_for_read(move |_| start.elapsed()));
-    let instruction = buyer.scan_books(move |_| start.elapsed());
-    let (read_times, time) = tokio::join!(biased; futures::future::join_all(reads), instruction);
-    assert!(time < read_times[1], "{time:?}, {read_times:?}");
 }

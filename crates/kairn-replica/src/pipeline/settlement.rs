@@ -125,11 +125,15 @@ impl SettlementStage {
         &mut self,
         index: LogIndex,
         entry: AdmittedEntry,
-        snapshot: Option<Box<AdmissionSnapshot>>,
+        mut snapshot: Option<Box<AdmissionSnapshot>>,
     ) -> Result<(), ReplicaError> {
         let node = &self.node;
         let mut settlement = node.settlement.lock();
         settlement.set_options(node.get_settlement_options());
+        if let (Some(snapshot), Some(totals)) = (&mut snapshot, settlement.get_final_totals()) {
+            snapshot.admission.apply_late_totals(&totals);
+        }
+        let signers = settlement.get_funding_batch().map(|_| settlement.chain().signers.clone());
         let (start, times) = (Instant::now(), RefCell::new(EntryTimes::default()));
         let mut current_step = None::<(Step, Instant)>;
         let mut time_step = |next_step: Option<Step>| match std::mem::replace(
@@ -144,13 +148,18 @@ impl SettlementStage {
             }
             None => {}
         };
+        let waiting_submitters = Vec::from_iter(entry.iter_waiting_submitters());
         let publish = |output: SettlementOutput, events: &EventBuffer| {
             self.history.append(index, events)?;
+            waiting_submitters.iter().for_each(|member| node.relay.flush_stream((*member).into()));
             if let Some(progress) = output.progress {
                 if let Progress::Settled { report, .. } = &progress {
                     self.history.seal(report.certificate.result.batch_id, index)?;
                 }
-                record_progress(node, progress, start, times.take());
+                if let (Progress::FundingClosed(proposal), Some(signers)) = (&progress, signers) {
+                    *node.last_result.lock() = Some((proposal.clone(), signers));
+                }
+                record_progress(node, index, progress, start, times.take());
             }
             deliver_replies(node, index, output.replies, true);
             Ok::<_, ReplicaError>(())
@@ -173,15 +182,21 @@ fn get_elapsed_us(start: Instant) -> u64 {
     start.elapsed().as_micros() as u64
 }
 
-/// `start` is when the stage began to apply the entry.
-fn record_progress(node: &Node, progress: Progress, start: Instant, times: EntryTimes) {
+/// `start` is when the stage began to apply the entry at `index`.
+fn record_progress(
+    node: &Node,
+    index: LogIndex,
+    progress: Progress,
+    start: Instant,
+    times: EntryTimes,
+) {
     match progress {
         Progress::Frozen { batch_id, positions_digest, close_time_ms } => {
             node.batches.insert_frozen(batch_id, positions_digest, get_elapsed_us(start));
             let (age, directory) = (measure_close_age(node, close_time_ms), node.get_directory());
             node.timelines.record_freeze(batch_id, start, age, directory.member_count());
             publish_calls(node, batch_id);
-            node.urgent_events.send_replace(());
+            node.urgent_index.send_replace(index);
         }
         Progress::FundingClosed(proposal) => {
             let batch_id = proposal.result.batch_id;
@@ -200,7 +215,7 @@ fn record_progress(node: &Node, progress: Progress, start: Instant, times: Entry
             node.update_pipeline(|view| view.last_computed = batch_id);
         }
         Progress::Settled { report, .. } => {
-            node.urgent_events.send_replace(());
+            node.urgent_index.send_replace(index);
             let batch_id = report.certificate.result.batch_id;
             node.timelines.record_settlement(batch_id, start);
             let finality_ms = node
@@ -238,6 +253,9 @@ fn publish_calls(node: &Node, batch_id: BatchId) {
 /// Publishes a state that came from a snapshot, in which one batch may be frozen.
 fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.batches.clear();
+    // They may be of a history that the snapshot replaces.
+    *node.last_result.lock() = None;
+    node.final_totals.send_replace(None);
     node.timelines.clear_records();
     let batch_id = settlement.chain().batch_id.next();
     if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
@@ -249,7 +267,9 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 }
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
-    node.final_totals.send_replace(settlement.get_final_totals());
+    if let Some(totals) = settlement.get_final_totals() {
+        node.final_totals.send_replace(Some(totals));
+    }
     let is_ready = settlement.is_funding_ready();
     node.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {

@@ -35,7 +35,10 @@ use self::replies::PreparedOrigins;
 pub(crate) use self::{
     codec::ManifestCodec,
     forward::forward_own_commands,
-    replies::{RelayedReply, deliver_replies, prepare_payloads},
+    replies::{
+        PreparedPayload, RelayedReply, deliver_replies, prepare_payloads,
+        should_answer_all_gateways,
+    },
 };
 use crate::node::Node;
 
@@ -105,6 +108,10 @@ impl Relay {
             signals.retain(|_, signal| !signal.is_closed());
         }
         signals.entry(stream).or_default().subscribe()
+    }
+
+    pub fn flush_stream(&self, stream: StreamId) {
+        self.flush_signals.lock().get(&stream).inspect(|signal| signal.send_replace(()));
     }
 
     pub fn list_gateways(&self) -> Vec<GatewayView> {

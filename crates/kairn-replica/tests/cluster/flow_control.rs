@@ -52,15 +52,24 @@ fn build_group(side: Side, counterparty: MemberId, group_index: u64) -> Command 
     let terms = TradeTerms { side, counterparty, instrument: BOND, quantity: 1, amount: 1 };
     let trade_ids: Vec<_> =
         (0..GROUP_TRADES).map(|index| format!("{index:03}{group_index:047}")).collect();
-    let trades = trade_ids.iter().map(|id| (id.as_bytes(), terms));
-    Command::SubmitTrades(TradeGroup::pack(get_trade_date(), trades))
+    build_rows(get_trade_date(), terms, &trade_ids)
 }
 
-/// Buys from member 1 in `group_count` groups, of which 16 are in flight.
+/// Buys from member 1 in `group_count` groups, of which 16 are in flight. It repeats a group until
+/// none of its rows is deferred.
 async fn submit_flood(member: Client, group_count: u64) {
     let member = member.with_timeout(Duration::from_secs(300));
+    let next_sequence = AtomicU64::new(member.get_trade_sequence().await.unwrap());
     let submit_group = async |group_index| {
-        member.execute(&build_group(Side::Buy, MemberId(1), group_index)).await.unwrap();
+        let command = build_group(Side::Buy, MemberId(1), group_index);
+        while let Receipt::Rows(results) = member
+            .execute_with_sequence(&command, next_sequence.fetch_add(1, Relaxed))
+            .await
+            .unwrap()
+            && results.iter().any(|result| matches!(result, Ok(RowResult::Deferred(_))))
+        {
+            sleep_ms(1_000).await;
+        }
     };
     stream::iter(0..group_count).for_each_concurrent(16, submit_group).await;
 }
@@ -72,11 +81,12 @@ async fn count_unmatched_groups(fixture: &Fixture, group_count: u64, interval_ms
     let agreements = [0, 2].map(|id| Agreement { submitter: MemberId(id), limit });
     fixture.members[1].execute(&Command::SetAgreements(agreements.to_vec())).await.unwrap();
     // `execute` would read the next sequence for each group, and so send one at a time.
-    let reservations = fixture.members.iter().map(|member| member.reserve_sequences(group_count));
-    let first_sequences = try_join_all(reservations).await.unwrap();
+    let reservations = fixture.members.iter().map(|member| member.get_trade_sequence());
+    let next_sequences = try_join_all(reservations).await.unwrap();
+    let next_sequences = Vec::from_iter(next_sequences.into_iter().map(AtomicU64::new));
     let submit_group = async |member: MemberId, side, counterparty, group_index| {
         let command = build_group(side, counterparty, group_index);
-        let sequence = first_sequences[member.to_index()] + group_index;
+        let sequence = next_sequences[member.to_index()].fetch_add(1, Relaxed);
         fixture.members[member.to_index()].execute_with_sequence(&command, sequence).await.unwrap();
     };
     let (sender, accepted) = mpsc::unbounded();
@@ -252,8 +262,8 @@ async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
         fixture.members[2].execute(&build_purchases(&["single"])).await.unwrap()
     };
     let ((), receipt) = tokio::join!(submit_flood(fixture.members[0].clone(), 30), purchase);
-    let Receipt::Trades(acks) = receipt else { panic!("unexpected {receipt:?}") };
-    assert_eq!((acks.first_number.batch_id(), acks.exceptions), (BatchId(2), Vec::new()));
+    let ack = get_row_result(receipt);
+    assert!(matches!(ack, TradeAck::Accepted(it) if it.batch_id() == BatchId(2)), "{ack:?}");
 }
 
 /// With an equal share, member 1 would match half of what the two others submit.
@@ -301,14 +311,13 @@ async fn start_with_shared_delay() -> (Fixture, Arc<AtomicU64>, u64) {
 #[tokio::test(start_paused = true)]
 async fn leader_keeps_leading_through_a_minute_of_overload() {
     let (mut fixture, delay_ms, term) = start_with_shared_delay().await;
-    let start = tokio::time::Instant::now();
     delay_ms.store(1_000, Relaxed);
-    // The smallest batches keep the flood waiting at the leader throughout.
+    // The smallest batches keep the flood waiting throughout.
     let parameters =
         Parameters { max_batch_trades: 1, ..fixture.cluster.config.genesis.parameters.clone() };
     fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
-    submit_flood(fixture.members[0].clone(), 70).await;
-    assert!(start.elapsed() > Duration::from_secs(60), "{:?}", start.elapsed());
+    let flood = submit_flood(fixture.members[0].clone(), 70);
+    assert!(tokio::time::timeout(Duration::from_secs(65), flood).await.is_err());
     assert_eq!(fixture.wait_for_status(ReplicaId(1), |it| it.is_serving).await.term, term);
 }
 
@@ -328,4 +337,34 @@ async fn leader_keeps_leading_through_a_close_of_half_a_minute() {
     assert!(fixture.get_status(leader).await.unwrap().pipeline.last_settled < batch_id);
     let status = fixture.wait_for_status(leader, |it| it.pipeline.last_settled > batch_id).await;
     assert_eq!(status.term, term);
+}
+
+/// The slow replica passes the `Settle` before its own close has ended, and so without the batch's totals.
+#[tokio::test(start_paused = true)]
+async fn replica_with_a_slow_close_acknowledges_until_a_limit_depends_on_that_close() {
+    let mut fixture = Fixture::start().await;
+    let agreement = Agreement { submitter: MemberId(0), limit: AgreementLimit::Value(2 * PRICE) };
+    fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    let follower = fixture.find_follower().await;
+    let delay_ms = install_settlement_delay(&mut fixture, &[follower]).await;
+    let leader = fixture.find_leader().await;
+    let parameters = Parameters {
+        batch_interval_ms: 20_000,
+        ..fixture.cluster.config.genesis.parameters.clone()
+    };
+    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    let first_close_ms = (fixture.cluster.wall_clock)() + 1_000;
+    fixture.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    // The first trade's batch, and no other, freezes and settles during one pause.
+    let batch_id = fixture.purchase("first").await.batch_id();
+    sleep_ms(100).await;
+    delay_ms.store(10_000, Relaxed);
+    fixture.wait_for_batch(leader, batch_id).await;
+    delay_ms.store(0, Relaxed);
+    fixture.purchase("within-limit").await;
+    let batch_id = fixture.purchase("needs-freed-limit").await.batch_id();
+    sleep_ms(50).await;
+    let status = fixture.get_status(follower).await.unwrap();
+    assert_eq!((status.accepted_trade_count, status.settled_trade_count), (2, 0));
+    fixture.check_settled(follower, batch_id, 3).await;
 }

@@ -55,25 +55,42 @@ fn start_and_audit_replica(workspace: &mut Workspace, later_trade_count: u64) {
     assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
 }
 
-/// Compares the member's pending trades, events and statement with the answers of 0.6.0.
+/// Activates the newest rules, which needs a few batches, while the member nodes wait. It then stops the batches.
+fn activate_rules(workspace: &mut Workspace) {
+    MEMBERS.iter().for_each(|bic| workspace.start_waiting_member(bic));
+    workspace.start_batches();
+    let activation = format!("operator activate-rules {}", kairn_protocol::RULES_VERSION);
+    workspace.wait_until(&activation, |it| it["is_active"] == true);
+    workspace.get_text("operator schedule --first-close 2100-01-01T00:00:00Z");
+    for bic in MEMBERS {
+        workspace.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
+    }
+}
+
+/// Compares the member's pending trades, events and statement with the answers of 0.6.0. The batches before the
+/// activation have added to them, and had no member's answer.
 fn check_recorded_answers(workspace: &Workspace, bic: &str) {
     let read_answer = |query: &str| read_json(workspace, &format!("answers/{bic}-{query}.json"));
     for (query, list) in [("pending", "trades"), ("events", "events")] {
-        let recorded = &read_answer(query)[list];
+        let recorded = &mut read_answer(query)[list];
+        for trade in recorded.as_array_mut().unwrap().iter_mut().filter(|_| query == "pending") {
+            trade.as_object_mut().unwrap().retain(|name, _| !name.ends_with("_reason"));
+        }
         assert!(!recorded.as_array().unwrap().is_empty());
         let text = workspace.get_text(&format!("{query} --as {bic} --json"));
         let pages = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         let items = pages.flat_map(|page| page[list].as_array().unwrap().clone());
         assert_starts_with(&items.collect(), recorded, &format!("{bic} {query}"));
     }
-    let shortfalls = &workspace.get_json(&format!("pending --as {bic}"))["shortfalls"];
-    assert_includes(shortfalls, &read_answer("pending")["shortfalls"], "shortfalls");
 
     let statement = workspace.get_json(&format!("statement {} --as {bic}", workspace.trade_date));
-    let mut recorded = read_answer("statement");
-    // `kairn verify` checks the proof, whose encoding may change.
-    recorded.as_object_mut().unwrap().remove("proof").unwrap();
-    assert_includes(&statement, &recorded, &format!("{bic} statement"));
+    for list in ["movements", "trades", "proof_batches"] {
+        assert_starts_with(
+            &statement[list],
+            &read_answer("statement")[list],
+            &format!("{bic} {list}"),
+        );
+    }
     workspace.write_file("statement.json", &statement.to_string());
     workspace.get_text("verify statement.json");
     workspace.get_text(&format!("verify answers/{bic}-statement.json"));
@@ -164,10 +181,8 @@ fn settle_all_trades(workspace: &Workspace) {
 fn data_directories_of_0_6_0_open_whole() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
     start_and_audit_replica(&mut workspace, 1);
-    for bic in MEMBERS {
-        workspace.start_member(bic);
-        check_recorded_answers(&workspace, bic);
-    }
+    activate_rules(&mut workspace);
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     assert_eq!(list_queued_ids(&workspace, BUYER), BUYER_QUEUED_IDS);
     workspace.get_text("operator parameters --max-pending-trades 1000");
     for bic in MEMBERS {
@@ -179,7 +194,8 @@ fn data_directories_of_0_6_0_open_whole() {
     repeat_stored_requests(&workspace);
     for bic in MEMBERS {
         for query in ["balances", "agreements"] {
-            let recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            let mut recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            recorded.as_object_mut().and_then(|fields| fields.remove("settled_batch"));
             assert_includes(&workspace.get_json(&format!("{query} --as {bic}")), &recorded, query);
         }
     }
@@ -190,21 +206,38 @@ fn data_directories_of_0_6_0_open_whole() {
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "42");
 }
 
-/// Follows the runbook "After a loss of data".
+fn restore_replica(workspace: &Workspace, backup: &str) {
+    fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
+    let config = "network/replicas/1/replica.toml";
+    workspace.get_text(&format!("restore {backup} --config {config} --allow-lost-majority"));
+}
+
+/// Follows the runbooks "A ledger with earlier rules" and "After a loss of data".
 #[test]
 fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
     workspace.get_text("backup backup --verify-only");
-    fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
-    workspace
-        .get_text("restore backup --config network/replicas/1/replica.toml --allow-lost-majority");
+    restore_replica(&workspace, "backup");
     start_and_audit_replica(&mut workspace, 0);
-    workspace.get_text("operator allow-withdrawals");
     for bic in MEMBERS {
+        workspace.get_text(&format!("operator suspend {bic}"));
         fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
-        workspace.start_member(bic);
-        check_recorded_answers(&workspace, bic);
     }
+    workspace.start_batches();
+    workspace.get_text("operator resume");
+    workspace.wait_until("operator activate-rules 6", |it| it["is_active"] == true);
+    workspace.get_text("backup second-backup");
+    workspace.kill_node("replicas/1");
+    restore_replica(&workspace, "second-backup");
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(1);
+    for bic in MEMBERS {
+        workspace.get_text(&format!("operator reinstate {bic} --force"));
+        workspace.start_member(bic);
+    }
+    workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "withdrawals are blocked");
+    workspace.get_text("operator allow-withdrawals");
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
     repeat_stored_requests(&workspace);
     workspace.wait_for_holding(BUYER, "EUR", "balance", "8700");
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "0");

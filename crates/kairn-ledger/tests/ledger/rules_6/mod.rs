@@ -5,6 +5,7 @@ mod caps;
 mod close;
 mod fuzz;
 mod instructions;
+mod known_issues;
 mod matching;
 mod network;
 mod observer;

@@ -5,7 +5,7 @@ use std::{hash::Hash, path::PathBuf};
 use anyhow::{Context, ensure};
 use compact_str::{CompactString, ToCompactString};
 use kairn_member_api::{
-    ApiClient,
+    ApiClient, ApiClientError,
     types::{SubmissionStatus, TradeResult, U64},
 };
 use kairn_protocol::{TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date, parse_trade_id};
@@ -34,12 +34,14 @@ const ISIN: usize = SUBMIT.get_index("isin");
 const QUANTITY: usize = SUBMIT.get_index("quantity");
 const AMOUNT: usize = SUBMIT.get_index("amount");
 const TRADE_DATE: usize = SUBMIT.get_index("trade_date");
+const HOLD: usize = SUBMIT.get_index("hold");
 const HOLDS_CONFLICTS: usize = SUBMIT.get_index("holds_conflicts");
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
     /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date.
-    /// That of `kairn queued` also has holds_conflicts. With --format, one or more files of messages
+    /// An optional column hold, true or false, holds the trade. That of `kairn queued` also has
+    /// holds_conflicts. With --format, one or more files of messages
     #[arg(id = "file", value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -86,11 +88,18 @@ pub async fn submit_trades(
         None => "the same file".to_owned(),
     });
     let file = InputFile::load(path, &SUBMIT, &args.file_args)?;
-    let node = client.get_status().await?;
-    print_outages(&node, output);
+    let currency = match client.get_status().await {
+        Ok(node) => {
+            print_outages(&node, output);
+            node.currency
+        }
+        // A node that starts during an outage has no status, but queues trades.
+        Err(ApiClientError::Response { status: 503, .. }) => client.get_currency().await?,
+        Err(error) => return Err(error.into()),
+    };
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
     let parse_row = move |row: Row| parse_trade(row, default_date.as_ref());
-    let Records { rows: trades, lines, totals } = file.read_records(&node.currency, parse_row)?;
+    let Records { rows: trades, lines, totals } = file.read_records(&currency, parse_row)?;
     let get_flag =
         |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
     let mut results = Vec::new();
@@ -134,6 +143,8 @@ struct TradeRow {
     isin: CompactString,
     quantity: U64,
     amount: U64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    hold: bool,
     #[serde(skip)]
     trade_date: TradeDate,
     #[serde(skip)]
@@ -174,14 +185,16 @@ fn parse_trade(
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     // The BIC is sent as written, because rules 1 to 3 could admit its two forms as two members.
     let read_bic = |column| row.parse_field(column, |text| parse_bic(text).map(|_| text.into()));
-    let holds_conflicts = match row.get_text(HOLDS_CONFLICTS)? {
-        "" => None,
-        text => Some(text.to_ascii_lowercase().parse().map_err(|_| {
-            row.build_error(format!("holds_conflicts {text:?} is not true or false"))
-        })?),
+    let read_flag = |column, name| match row.get_text(column)? {
+        "" => Ok(None),
+        text => match text.to_ascii_lowercase().parse() {
+            Ok(flag) => Ok(Some(flag)),
+            Err(_) => Err(row.build_error(format!("{name} {text:?} is not true or false"))),
+        },
     };
     Ok(TradeRow {
-        holds_conflicts,
+        holds_conflicts: read_flag(HOLDS_CONFLICTS, "holds_conflicts")?,
+        hold: read_flag(HOLD, "hold")? == Some(true),
         trade_id,
         date_text,
         buyer: read_bic(BUYER)?,
