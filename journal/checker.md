@@ -41,3 +41,6 @@ The first version of the check of versions failed 4 of 200 seeds. The fault that
 | `simulate` and `bench --output` read neither groups of rows nor a member's own holds. | Reading | The result files take both from the recorded commands. |
 
 No seed reached the quota for one counterparty, which is where the new outbox differs most from the old one. The fault `low-quota` now does.
+
+After those fixes, 400 seeds passed without that fault, and 1,400 with it. All 42 planted defects are detected. One was not at first: with `stale-epoch-accepted`, the check of the stream's order
+still refused a replaced node's commands, so the patch now removes both checks.
