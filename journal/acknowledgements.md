@@ -115,4 +115,6 @@ A member of 0.6.0 gets no tick from a new gateway, and waits 15 ms for each grou
 
 - **One request for a Python write.** The order token must be issued after every request that the write may override has begun. A token from the last response is older, so another client's change in between would refuse the write.
 - **Earlier hedges.** A slow gateway still delays its members for the 50 ms of [hedging.md](hedging.md) or more. Funding calls from two replicas [came later](hedged-pages.md).
+- **No backoff within a reopened append stream.** By its source, openraft 0.10.2 can sleep for a whole backoff before the second append of such a stream. A backoff that is zero while a stream is open (`experiments/stream-backoff.patch`)
+  changed no pause of a follower by a millisecond, in virtual time, after two restarts and five resets or partitions of up to 4 s. The likely cause is that a stream after a failure is a probe of one append. The wait of up to 200 ms before the next attempt remains.
 - **A faster first batch.** It was not examined.

@@ -41,7 +41,10 @@ An error, an empty page or silence from the second replica changes nothing for t
 ## Result
 
 In virtual time, with messages of 1 to 2 ms and a source whose `Settlement` waits 400 ms whenever it has work, every call and statement reaches the member within 30 ms of a direct subscription at the leader.
-Without a slow replica, every page comes from the source. The test is `slow_source_delays_no_funding_call_and_no_statement`.
+Without the hedge, the same test fails at a lag of 326 ms. Without a slow replica, every page comes from the source. The test is `slow_source_delays_no_funding_call_and_no_statement`.
+
+Real processes of both releases ran together: three new replicas and two of 0.6.0, three new gateways and one old, and 24 members of 0.6.0. One new follower was stopped for 60 ms in every 100.
+Hedges won 87 pages, 86 of them at one gateway. All 36,000 trades settled, and the members' checks and the audit passed. The host was too busy for a comparison of latencies.
 
 The gain on separate machines was not measured with this change. By the table, it is at most the difference between the last replica and the first, less about 15 ms for the delay and the request: some 10 to 20 ms for the calls, and 55 for the statements. That alone does not reach 250 ms.
 

@@ -100,3 +100,33 @@ The report now splits each fault's latencies by the replica that a member used j
 latency at all. One killed follower costs them about 10 ms at the 99th percentile, and two cost 55 to 75: the two that remain take twice the members on one core, and every commit
 needs both. A slow follower leaves their acknowledgements alone, but delayed finality for everyone to as much as 830 ms. The likely cause is that its members read their funding calls late,
 because an event stream leaves a replica only after a persistent lag. Neither cause was isolated, and neither was fixed.
+
+## A gateway with a steady lag
+
+Target D allows twice the ack p99 beside a slow gateway. To see whether the hedge achieves that, one client submitted 100 groups a second through one of two gateways, in virtual time.
+Then both directions of its link to that gateway became slow. The figures are that one member's p99 in ms, in three successive periods of 6 s, from one seed.
+
+| All links, ms; p99 | The slow link, ms | Before | Least delay of 20 ms | **Comparison** | Both |
+|---|---|--:|--:|--:|--:|
+| 1 to 2; 14 to 18 | 20 | 50, 50, 50 | 20, 16, 14 | 50, 50, 50 | 20, 16, 14 |
+| | 30 | 70, 70, 70 | 20, 16, 14 | 70, 16, 14 | 20, 16, 14 |
+| | 40 | 46, 16, 14 | 20, 16, 14 | 46, 16, 14 | 20, 16, 14 |
+| | 1 to 50 | 104, 106, 106 | 34, 16, 14 | 99, 16, 14 | 34, 16, 14 |
+| 1 to 8; 52 to 58 | 20 | 87, 83, 82 | 83, 83, 84 | 83, 84, 49 | 85, 87, 86 |
+| | 30 | 102, 103, 104 | 103, 102, 104 | 97, 51, 52 | 100, 51, 57 |
+| | 40 | 81, 48, 49 | 123, 123, 125 | 117, 50, 51 | 89, 55, 54 |
+| | 1 to 50 | 120, 126, 125 | 120, 119, 122 | 115, 96, 55 | 112, 52, 51 |
+| | 150 | 82, 52, 49 | 82, 52, 52 | 86, 50, 54 | 85, 53, 49 |
+
+The first guess was that hedges start too late. But the second group of rows, whose p99 is that of target A, gains nothing from a least delay of 20 ms. The cause is the one above: the delay grows to match a lag, and the hedge then
+never wins. The member stayed with the slow gateway for good, while it hedged one command in 43.
+
+**The comparison** uses the same hedges, and sends no others. It measures a hedge's own round trip, also if the active gateway answers first. If three in a row take under half of the active gateway's mean over 16 replies, the member moves.
+The end of a common stall gives one such sample, and not three. No run moved a member without a slow link. The member avoids that gateway for 20 s, and longer if the lag recurs. At first it was 2 s, as after a lost race. The table has that version, and hides its defect, because a stream older than 10 s is closed at a move.
+In the regression test the stream is younger, and the p99 of the second period stayed at 70 ms until the time was raised. Replicas are not compared, because on saturated ones each in turn is the slowest (see shedding, above).
+
+**The least delay stays 50 ms.** The lower one helps only where the p99 is far below 50 ms. In the second group it raised the hedges without a fault from 12 to 18 in 1,200 commands to 26 to 29, and early hedges have [slowed closes](peak.md#the-close-traced) before.
+It was not measured on real machines, and is `experiments/earlier-hedge.patch`, with this experiment.
+
+**Still missed.** A lag that keeps replies within 50 ms causes no hedge, so it goes unnoticed. Until the move, the member's p99 can be slightly above twice the normal one, and on fast links several times that.
+The comparison needs three hedges, which take about 130 commands once the delay has grown. Target D was not measured on separate machines.

@@ -34,6 +34,10 @@ enum State {
         sequence: u64,
         deadline: Instant,
     },
+    /// The active server is left at once, whatever it answers.
+    Moving {
+        deadline: Instant,
+    },
 }
 
 /// What is due at [`Hedger::get_deadline`].
@@ -53,7 +57,7 @@ impl Hedger {
         match self.state {
             State::Idle => Some((oldest_send_time? + self.delay, Action::HedgeOldestCommand)),
             State::Sent { .. } => None,
-            State::AnsweredByStandby { deadline, .. } => {
+            State::AnsweredByStandby { deadline, .. } | State::Moving { deadline } => {
                 Some((deadline, Action::LeaveActiveServer))
             }
         }
@@ -61,6 +65,7 @@ impl Hedger {
 
     pub fn record_hedge(&mut self, sequence: u64) {
         self.state = State::Sent { sequence };
+        tracing::debug!(sequence, delay = ?self.delay, "hedging a command");
         self.delay = (self.delay * 5 / 4).min(MAX_DELAY);
     }
 
@@ -83,6 +88,10 @@ impl Hedger {
             let deadline = Instant::now() + self.delay / 4;
             self.state = State::AnsweredByStandby { sequence, deadline };
         }
+    }
+
+    pub fn schedule_move(&mut self) {
+        self.state = State::Moving { deadline: Instant::now() };
     }
 
     /// Returns the sequence of the hedge that neither server has answered.

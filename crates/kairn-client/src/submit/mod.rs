@@ -6,6 +6,7 @@
 //! slow reply alone moves nothing: under overload it is the leader's flow control. It starts a
 //! hedge, which shows whether the standby is faster.
 
+mod comparison;
 mod hedge;
 mod pending;
 mod selection;

@@ -10,6 +10,7 @@ use tonic::Status;
 
 use super::{
     SharedState,
+    comparison::GatewayComparison,
     hedge::{Action, Hedger},
     selection::select_servers,
     stream::{Silences, SubmitStream},
@@ -40,6 +41,7 @@ pub(super) struct Submitter {
     streams: Vec<SubmitStream>,
     silences: Silences,
     hedger: Hedger,
+    comparison: GatewayComparison,
     /// The active server and its standby, if both streams are open.
     hedge_pair: Option<[ServerId; 2]>,
 }
@@ -50,8 +52,17 @@ impl Submitter {
         state: Arc<Mutex<SharedState>>,
         uses_gateways: bool,
     ) -> Self {
-        let (streams, silences, hedger) = Default::default();
-        Self { servers, state, uses_gateways, streams, silences, hedger, hedge_pair: None }
+        let (streams, silences, hedger, comparison) = Default::default();
+        Self {
+            servers,
+            state,
+            uses_gateways,
+            streams,
+            silences,
+            hedger,
+            comparison,
+            hedge_pair: None,
+        }
     }
 
     pub async fn run(mut self) {
@@ -111,11 +122,20 @@ impl Submitter {
                 let Some((sequence, _)) = pending.find_hedge_candidate() else { return };
                 pending.queue_hedge(standby, sequence);
                 self.hedger.record_hedge(sequence);
+                if let Some(command) = pending.get_command(sequence)
+                    && active.server.id.is_gateway()
+                    && standby.is_gateway()
+                {
+                    let command = command.get_id(self.servers.network_id);
+                    self.comparison.record_hedge(sequence, command, Instant::now());
+                }
                 active.is_reply_late = true;
             }
             Action::LeaveActiveServer => {
+                tracing::debug!(server = %active.server.id, "leaving a slow server");
                 active.server.record_slow_reply();
                 self.hedger.cancel_hedge();
+                self.comparison = GatewayComparison::default();
                 let previous_pair = self.hedge_pair;
                 self.arrange_streams(false);
                 if self.hedge_pair == previous_pair {
@@ -160,21 +180,30 @@ impl Submitter {
             if is_active {
                 let send_time = self.state.lock().pending.get_send_time(reply.sequence);
                 self.hedger.record_active_reply(reply.sequence, send_time);
+                send_time.inspect(|time| self.comparison.record_active_latency(time.elapsed()));
             }
             let (sequence, is_authentic) =
                 (reply.sequence, !server.is_gateway() || reply.seal.is_some());
             let outcome = if server.is_gateway() {
-                let Some(command) = self.state.lock().pending.get_command(sequence) else {
+                let command = self.state.lock().pending.get_command(sequence);
+                let id = command.map(|command| command.get_id(self.servers.network_id));
+                let Some(id) = id.or(self.comparison.find_probed_command(sequence)) else {
                     continue;
                 };
-                self.servers.keyring.open_reply(command.get_id(self.servers.network_id), reply)?
+                self.servers.keyring.open_reply(id, reply)?
             } else {
                 decode(&reply.outcome).map_err(convert_decode_error)?
             };
-            let pending = &mut self.state.lock().pending;
+            let state = &mut *self.state.lock();
+            let pending = &mut state.pending;
             let Outcome::Refused(refusal) = outcome else {
                 if !is_active {
                     self.hedger.record_standby_reply(sequence);
+                    if self.comparison.record_standby_reply(sequence, Instant::now()) {
+                        // Longer than after a lost race, because a return costs three more hedges.
+                        state.open_servers.first().inspect(|active| active.record_lag());
+                        self.hedger.schedule_move();
+                    }
                 }
                 pending.record_final_outcome(sequence, outcome);
                 continue;
@@ -217,6 +246,7 @@ impl Submitter {
         let hedge_pair = servers.first_chunk().map(|[active, standby]| [active.id, standby.id]);
         if std::mem::replace(&mut self.hedge_pair, hedge_pair) != hedge_pair {
             self.hedger.cancel_hedge();
+            self.comparison = GatewayComparison::default();
         }
         let mut state = self.state.lock();
         let is_striping = state.is_striping;

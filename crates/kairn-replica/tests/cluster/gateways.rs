@@ -3,6 +3,7 @@
 mod logged_tags;
 mod malformed_messages;
 mod mock_gateway;
+mod slow_gateway;
 mod slow_source;
 
 use std::{sync::Arc, time::Duration};
@@ -37,30 +38,39 @@ struct GatewayFixture {
     process: AbortOnDropHandle<()>,
 }
 
+/// Starts and admits a gateway, whose key is derived from `host`. It runs until the handle is dropped.
+async fn start_gateway(
+    network: &mut Fixture,
+    id: GatewayId,
+    host: &str,
+) -> (GatewayInfo, watch::Sender<Misbehavior>, AbortOnDropHandle<()>) {
+    let (cluster, key, address) = (&mut network.cluster, derive_key(host), format!("{host}:7600"));
+    let mut setup = GatewaySetup::new(
+        cluster.config.clone(),
+        key.clone(),
+        cluster.create_environment(&MemoryFileSystem::new(0)),
+        cluster.create_connector(host, &key),
+        cluster.network.listen(&address),
+    );
+    let misbehavior = watch::Sender::default();
+    setup.misbehavior = misbehavior.subscribe();
+    let process = tokio::spawn(run_gateway(setup, CancellationToken::new()));
+    let info = GatewayInfo { id, key: key.public_key(), address, is_draining: false };
+    network.operator.execute(&Command::SetGateway(info.clone())).await.unwrap();
+    sleep_ms(500).await;
+    (info, misbehavior, AbortOnDropHandle::new(process))
+}
+
 impl GatewayFixture {
     async fn start() -> Self {
         Self::start_with_rules(RULES_VERSION).await
     }
 
     async fn start_with_rules(rules_version: u32) -> Self {
-        let (mut network, key) =
-            (Fixture::start_with_rules(rules_version).await, derive_key("gateway"));
-        let (id, address) = (GatewayId(1), "gateway:7600".to_owned());
-        let cluster = &mut network.cluster;
-        let mut setup = GatewaySetup::new(
-            cluster.config.clone(),
-            key.clone(),
-            cluster.create_environment(&MemoryFileSystem::new(0)),
-            cluster.create_connector("gateway", &key),
-            cluster.network.listen(&address),
-        );
-        let misbehavior = watch::Sender::default();
-        setup.misbehavior = misbehavior.subscribe();
-        let process = tokio::spawn(run_gateway(setup, CancellationToken::new()));
-        let info = GatewayInfo { id, key: key.public_key(), address, is_draining: false };
-        network.operator.execute(&Command::SetGateway(info.clone())).await.unwrap();
-        sleep_ms(500).await;
-        Self { network, info, misbehavior, process: AbortOnDropHandle::new(process) }
+        let mut network = Fixture::start_with_rules(rules_version).await;
+        let (info, misbehavior, process) =
+            start_gateway(&mut network, GatewayId(1), "gateway").await;
+        Self { network, info, misbehavior, process }
     }
 
     fn get_network_id(&self) -> NetworkId {
