@@ -6,6 +6,7 @@ Rules 6 run end to end on one host, and pass the audit there. That host has 320 
 
 1. With the new close, matching and outbox, where does the time of target A go on separate machines, and which step is the largest now? The layout is the [baseline's](market-baseline.md).
 2. At what rate does `market` stop keeping up on five 8-core replicas, and in which stage? One host cannot answer this, because the members' nodes need more cores than the replicas at that rate.
+3. After the fixes that those runs led to, does A hold in three runs, and what do a stalled gateway and a killed leader cost on the same machines (target D)?
 
 ## Target A, first run
 
