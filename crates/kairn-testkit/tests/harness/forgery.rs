@@ -79,7 +79,11 @@ async fn run_forgeries(seed: u64) -> u64 {
         let forger = [member_name, "gateway", "replica-1"][seed as usize % 3];
         // Only the stream's next sequence can apply.
         let identities = readers.iter().map(|reader| Box::pin(reader.get_identity()));
-        let sequence = futures::future::select_ok(identities).await.unwrap().0.next_sequence;
+        let sequence = match futures::future::select_ok(identities).await {
+            Ok((identity, _)) => identity.next_sequence,
+            // The rotation applied after the new key's read, and before the old key's.
+            Err(_) => readers[1].get_identity().await.unwrap().next_sequence,
+        };
         let sign_withdrawal = |key_name, amount| {
             let command = Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount });
             let payload = SignedCommand::encode_tagged_payload(&command, &CommandFields::default());
