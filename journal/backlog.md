@@ -64,7 +64,7 @@ Every new trade settled in its own batch. The batch in which all 10 million firs
   instruments, whose every change probed them, 430,000 trades a batch. The test now compares values: a million such trades are all tried once more, and then none. A flood whose sales are worth over half its purchases is still probed
   like that while its counterparties trade.
 - On a network of 1-core replicas, a batch during a default is final after 0.86 to 1.63 s, against 0.42 to 1.04 s in 0.4.0. In return, the backlog of 20 batches settles in one or two.
-  [Performance](../docs/performance.md#e-a-default) has those runs.
+  [The measurements](measurements-0.5.md#e-a-default) have those runs.
 - The disk space was measured with `kairn bench --replicas 1 --rate 10 --batches 500 --batch-interval-ms 500`, with and without `--workload unpayable-flood`. From batch 330 to 480,
   history grew by 44.65 MB against 43.59 MB. The members' checkpoints on the replica also grew, from 480 to 512 MB. Each replaces the last, so that is not counted as daily growth.
 

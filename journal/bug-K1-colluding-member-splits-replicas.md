@@ -17,7 +17,7 @@ rejected it, and the two stopped at every replay.
 
 Ignoring tags under rules 4 too was rejected: on a log that holds such a command, an upgraded replica would differ from one of 0.5.0.
 
-**Cost.** Each replica verifies every signature; [performance](../docs/performance.md) has the measurement.
+**Cost.** Each replica verifies every signature; [the measurements](measurements-0.5.md#the-cost-of-release-060) give the cost.
 
 **Tests.** `replicas_stay_equal_when_a_member_and_a_gateway_collude` (kairn-replica), `logged_endorsement_replaces_the_signature_only_before_rules_5`
 (kairn-ledger), and the seeded forgery test, whose member now colludes with the forger. They replace the test that required collusion to succeed. The planted

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** a model measuring release 0.5.0. See [performance](../docs/performance.md). No run on separate machines was repeated.
+**Found by** a model measuring release 0.5.0. See [the measurements](measurements-0.5.md). No run on separate machines was repeated.
 
 | How it showed | Cause | Test |
 |---|---|---|

@@ -171,7 +171,7 @@ A chunk that no peer supplies was requested from each of them every 250 ms. That
 
 ## Release 0.5.0 at two million, and on a thousand machines
 
-[Performance](../docs/performance.md#b-capacity) has the final runs. B's three runs and its variants, the table by members, A's other rates, and E and H on separate machines used e2eb673. A's runs on 41 machines used
+[The measurements](measurements-0.5.md#b-capacity) have the final runs. B's three runs and its variants, the table by members, A's other rates, and E and H on separate machines used e2eb673. A's runs on 41 machines used
 e770532 with a trace. The runs on 320 machines added the lower broadcast threshold to 65272d4. G also had the time to reconnect, and the runs with `min_prefault_bytes` used 5b065a1.
 G has one clean run, because the cluster's time ended before the second was merged. The following runs came before all those, one run each of three batches.
 

@@ -1,7 +1,7 @@
 # What limits 10,000 members and 10,000,000 trades a second
 
 Nothing here was run at that size. Every figure is a measured cost, multiplied. The costs are those of 2,000,000 trades/s on five 8-core replicas, and of
-320 to 2,048 members on 1-core replicas ([performance](../docs/performance.md)).
+320 to 2,048 members on 1-core replicas ([the measurements](measurements-0.5.md)).
 
 ## One replica
 
