@@ -38,6 +38,20 @@ Using the present balances instead of the last close's was rejected. A deposit w
 With a daily limit, the policy authorises at most `gross_cash`. That now has the waiting purchases and those of earlier open batches. Without the latter, a purchase that rolled into an overlapping batch would lack an authorisation that
 the node itself had withheld. The price is that two open batches count the first one's purchases twice against the limit.
 
+### Waiting trades in a call's positions
+
+A call of rules 6 omits the waiting trades, which the API of 0.6.0 included. A back office that authorised a call's net debit therefore never funded a rolled purchase. The API now adds them.
+
+| Option | Result |
+|---|---|
+| Scan the backlog when a call is read | Rejected: the books cannot give a settled batch's backlog and holds, so an event would depend on when it is read. |
+| Scan it for every batch | Rejected: by the shortfalls' scan, about 0.27 s a batch with 3 million waiting. |
+| Use the backlog after the previous batch's statement | Rejected: the event of an overlapping batch would wait for that statement, and block the stream. |
+| Keep the net of the trades that rolled for cover, and subtract the parked and rejoining ones | Chosen. The freeze only shares the backlog and the account. The subtraction runs at the first read, or after the statement is verified. |
+
+The subtraction reads each waiting trade's state, and its terms only while a party is unavailable or if it precedes the activation. The statement's record stores the net as a difference, like the carried
+net of rules 5. The checkpoint keeps the net of an overlapping batch, whose call a restart reads with a later backlog. Two open batches both count a waiting trade, since either can settle it.
+
 ## Defects that the tests found
 
 `tests/books/rules_6.rs` runs random histories on the real ledger, restarts the books at random, and compares each member's own record with what the ledger tells its counterparty.

@@ -30,11 +30,9 @@ def test_funding_waits_again_for_a_member_that_answers_manually(network, has_lat
 
         def answer_call():
             """Answer a call that the counterparty has answered, and that is still open."""
-            # A call without trades closes at once. The rolled trade is in no position.
+            # A call without positions closes at once.
             batch_ids = [
-                it.batch_id
-                for it in member.list_funding_calls()
-                if it.is_open and it.worst_case_cash == trade.amount
+                it.batch_id for it in member.list_funding_calls() if it.is_open and it.positions
             ]
             calls = network.run_command("funding", "--as", network.seller)["calls"]
             answered_ids = {it["batch_id"] for it in calls if it["authorised_cash"] is not None}

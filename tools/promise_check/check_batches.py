@@ -4,12 +4,12 @@ from collections import Counter, defaultdict
 
 from kairn import FundingCalled, Settled
 
+from .carried_trades import COVER_REASON_SUFFIXES, list_carried_numbers
 from .history import History, compute_net, sum_transfers
-from .record import BATCH_INTERVAL_MS, BatchRead
+from .record import BATCH_INTERVAL_MS, CURRENCY, BatchRead
 from .report import Report
 
 MAX_EXCLUSION_ROUNDS = 17
-COVER_REASON_SUFFIXES = ("_cash", "_securities", "_not_authorised", "_no_answer")
 
 
 def check_batch_order(history: History, report: Report) -> None:
@@ -46,6 +46,7 @@ def check_batch_order(history: History, report: Report) -> None:
 def check_calls(history: History, report: Report) -> None:
     """Check each call's positions, and that its batch settles only its trades and waiting ones."""
     check = report.check_rule
+    carried_numbers = list_carried_numbers(history)
     for bic, member in history.members.items():
         # By batch: the trades that joined it.
         joined: dict[int, set[int]] = defaultdict(set)
@@ -55,11 +56,13 @@ def check_calls(history: History, report: Report) -> None:
             if isinstance(event, FundingCalled):
                 numbers = member.new_numbers[event.batch_id].difference(event.withdrawn)
                 joined[event.batch_id] = numbers.union(event.retried)
-                net = compute_net(bic, member.list_trades(joined[event.batch_id]))
+                carried = member.list_trades(carried_numbers[bic, event.batch_id])
+                net = compute_net(bic, member.list_trades(joined[event.batch_id]) + carried)
                 is_net = Counter({item.asset: item.net for item in event.positions}) == net
-                check("FrozenPositions", "the net of the joined trades", is_net, bic, event, net)
-                is_empty = event.carried_count == event.carried_cash == 0
-                check("FrozenPositions", "no carried trades", is_empty, bic, event)
+                check("FrozenPositions", "the net of all trades", is_net, bic, event, net)
+                expected = (len(carried), compute_net(bic, carried)[CURRENCY])
+                is_net = (event.carried_count, event.carried_cash) == expected
+                check("FrozenPositions", "the net of the carried trades", is_net, event, expected)
             elif isinstance(event, Settled):
                 extra = member.settled_numbers[event.batch_id] - joined[event.batch_id] - waiting
                 check("FrozenPositions", "a joined or waiting trade", not extra, bic, event, extra)

@@ -49,9 +49,9 @@ def build_pages(bic):
 
     def build_batch(batch_id, new_count, settled_count, retried, rolled, cancelled):
         units = {"EUR": -10 * sign, "X": sign}
-        # Trade 3 waits for cover, and so is in no later call.
+        # Trade 3 waits for cover, and so is carried without joining again.
         joined = [number for number in retried if number != 3]
-        trade_count = new_count + len(joined)
+        trade_count = new_count + len(retried)
         positions = [Position(asset, unit * trade_count) for asset, unit in units.items()]
         transfers = [
             Movement(batch_id, "transfer", asset, other, unit * settled_count)
@@ -59,7 +59,9 @@ def build_pages(bic):
             if settled_count
         ]
         settled = Settled(batch_id, f"s{batch_id}", transfers, retried, rolled, cancelled, [])
-        call = FundingCalled(batch_id, 0, positions, joined, [], 0, 0)
+        carried_count = len(retried) - len(joined)
+        carried_totals = (carried_count, units["EUR"] * carried_count)
+        call = FundingCalled(batch_id, 0, positions, joined, [], *carried_totals)
         return Page(10 * batch_id, batch_id, [call, settled])
 
     events = [Deposited("EUR", 100), Withdrawn("EUR", 7)] if bic == "A" else [Deposited("X", 9)]
@@ -250,8 +252,8 @@ CORRUPTIONS = {
     "one digest for all members": change_settlement(1, settlement_digest="other"),
     "a cancellation from the backlog": change_settlement(3, cancelled=[0]),
     "rolls from the batch": change_settlement(3, rolled=[RolledTrades("own_hold", [0])]),
-    "the net of the joined trades": change_call(2, positions=[]),
-    "no carried trades": change_call(2, carried_cash=-10),
+    "the net of all trades": change_call(2, positions=[]),
+    "the net of the carried trades": change_call(2, carried_cash=0),
     "a joined or waiting trade": change_call(2, retried=[]),
     "a sum of zero": change_call(3, positions=[Position("EUR", 1)]),
     "the settled net": change_settlement(1, transfers=[]),

@@ -28,6 +28,8 @@ pub(crate) struct BacklogNets {
     pub summary: BacklogSummary,
     /// The sum of [`get_waiting_payment`].
     pub waiting_payments: u128,
+    /// The trades that last rolled for lack of cover, even if they have been parked since.
+    pub shortages: Arc<NetTotals>,
 }
 
 pub(crate) fn is_shortage(reason: RollReason) -> bool {
@@ -58,19 +60,23 @@ impl Backlog {
     }
 
     pub(crate) fn compute_nets(&self) -> BacklogNets {
-        let mut carried = Net::default();
+        let (mut carried, mut shortages) = (Net::default(), Net::default());
         let (mut summary, mut waiting_payments) = (BacklogSummary::default(), 0);
         for table in self.iter_tables() {
             for index in table.iter_indexes(|_| true) {
                 summary.add_trade(table.get_number(index), 1);
                 waiting_payments +=
                     get_waiting_payment(table.get_terms(index), table.get_roll_reason(index));
+                if table.get_roll_reason(index).is_some_and(is_shortage) {
+                    shortages.add_trade(table.get_terms(index));
+                }
                 if table.is_carried(index) {
                     carried.add_trade(table.get_terms(index));
                 }
             }
         }
-        BacklogNets { carried: carried.compute_totals(), summary, waiting_payments }
+        let shortages = Arc::new(shortages.compute_totals());
+        BacklogNets { carried: carried.compute_totals(), summary, waiting_payments, shortages }
     }
 
     pub(crate) fn build_index(&self) -> KeyIndex {

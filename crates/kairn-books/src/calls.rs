@@ -6,7 +6,7 @@ use kairn_protocol::{BatchId, Digest, FundingCall, LogIndex, TradeDate, TradeNum
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountChange, Books, BooksError, FrozenBatch, TradeOutcome,
+    AccountChange, Books, BooksError, FrozenBatch, TradeOutcome, WaitingNet,
     legacy::get_carried,
     net::{Net, NetTotals},
     outcomes::Outcomes,
@@ -18,6 +18,8 @@ pub struct CallState {
     /// Its positions include the carried trades of rules 4 and 5, unlike those that `call_digest` covers.
     pub call: Arc<FundingCall>,
     pub call_digest: Digest,
+    /// The trades that the positions of `call` omit from rules 6, if there can be any.
+    pub waiting: Option<WaitingNet>,
     /// The date against whose daily cash limit the batch counts.
     pub date: TradeDate,
     /// The most that the batch can debit: the sum of the purchases that are in it, wait, or can roll into it.
@@ -46,6 +48,7 @@ impl Books {
             CallState {
                 call: batch.full_call.clone(),
                 call_digest: batch.call_digest,
+                waiting: batch.waiting.clone(),
                 date: TradeDate::from_time_ms(batch.call.close_time_ms),
                 gross_cash,
                 is_open: batch.is_open,
@@ -83,14 +86,18 @@ impl Books {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
         self.collecting_batch = batch_id.next();
+        let account = self.frozen.is_empty().then(|| Arc::new(self.account.clone()));
+        let call_digest = call.compute_digest(self.checkpoint.member);
+        let waiting = self.prepare_waiting_net(&call, call_digest, account.as_ref());
         self.frozen.push_back(FrozenBatch {
             period: std::mem::take(&mut self.collecting),
             accepted_positions: accepted.positions,
             gross_payments: total.gross_payments,
             carried,
             full_call,
-            account: self.frozen.is_empty().then(|| self.account.clone()),
-            call_digest: call.compute_digest(self.checkpoint.member),
+            waiting,
+            account,
+            call_digest,
             call,
             freeze_index,
             is_open: true,

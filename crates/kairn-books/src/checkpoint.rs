@@ -15,6 +15,7 @@ use super::{
     explanation::Cover,
     late_trades::LateTrades,
     legacy::EarlyRequests,
+    net::NetTotals,
     trade_table::{MatchState, TradeTable},
 };
 use crate::signers::SignerHistory;
@@ -78,6 +79,10 @@ pub struct CheckpointExtension {
     pub(crate) settings: Settings,
     /// What the close of `settled_batch` left, if a trade is unsettled after it.
     pub(crate) cover: Option<Arc<Cover>>,
+    /// The call digest and the waiting net of each batch that froze before the statement of `settled_batch`.
+    pub(crate) later_waiting_nets: Vec<(Digest, Option<Arc<NetTotals>>)>,
+    /// The first and the last settled batch with a waiting net.
+    pub(crate) waiting_batches: Option<(BatchId, BatchId)>,
 }
 
 impl Checkpoint {

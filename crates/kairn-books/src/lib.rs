@@ -36,6 +36,7 @@ mod signers;
 mod trade_table;
 mod verification;
 mod views;
+mod waiting;
 
 use std::{
     collections::VecDeque,
@@ -63,7 +64,7 @@ pub use legacy::{
     CarriedRecord, CheckpointFormat2, FinishedRequest, POLICY_HOLD_KEY, get_carried,
     to_final_result,
 };
-pub use net::add_positions;
+pub use net::{NetTotals, add_positions};
 pub use observer::Observer;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 use rustc_hash::FxHashMap;
@@ -71,13 +72,14 @@ use serde::{Deserialize, Serialize};
 pub use signers::SignerHistory;
 pub use trade_table::{BookedTrade, PendingTrade, Rows};
 pub use verification::sum_transfers;
+pub use waiting::WaitingNet;
 
 use self::{
     account::{Account, AccountChange},
     backlog::BacklogNets,
     key_index::KeyIndex,
     legacy::CarriedRecorder,
-    net::{Net, NetTotals},
+    net::Net,
     trade_table::TradeTable,
 };
 
@@ -101,7 +103,8 @@ struct FrozenBatch {
     /// The net of the carried trades, if the call is of rules 4 or 5 and has them.
     carried: Option<NetTotals>,
     /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
-    account: Option<Account>,
+    account: Option<Arc<Account>>,
+    waiting: Option<WaitingNet>,
     call: Arc<FundingCall>,
     /// `call`, with the carried trades in its positions.
     full_call: Arc<FundingCall>,
@@ -166,6 +169,30 @@ pub enum StatementDetail {
     None,
     Carried(CarriedRecord),
     Explained(Arc<RollExplanation>),
+    /// The batch has a [`WaitingNet`] of `trade_count` trades.
+    Waiting {
+        trade_count: u64,
+        net: CarriedRecord,
+        explanation: Option<Arc<RollExplanation>>,
+    },
+}
+
+impl StatementDetail {
+    pub fn get_explanation(&self) -> Option<&Arc<RollExplanation>> {
+        match self {
+            Self::Explained(explanation) => Some(explanation),
+            Self::Waiting { explanation, .. } => explanation.as_ref(),
+            Self::None | Self::Carried(_) => None,
+        }
+    }
+
+    /// Returns the net of the carried or waiting trades, which the batch's call omits.
+    pub fn get_carried_record(&self) -> Option<&CarriedRecord> {
+        match self {
+            Self::Carried(net) | Self::Waiting { net, .. } => Some(net),
+            Self::None | Self::Explained(_) => None,
+        }
+    }
 }
 
 impl StatementRecord {
@@ -177,11 +204,9 @@ impl StatementRecord {
         const CERTIFICATE_BYTES: usize = 1024;
         let amount_count: usize = self.movements.iter().map(|it| it.amounts.len() + 2).sum();
         let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
-        let detail_bytes = match &self.detail {
-            StatementDetail::None => 0,
-            StatementDetail::Carried(carried) => size_of_val(&*carried.positions),
-            StatementDetail::Explained(explanation) => size_of_val(&*explanation.shortfalls),
-        };
+        let detail_bytes =
+            self.detail.get_carried_record().map_or(0, |it| size_of_val(&*it.positions))
+                + self.detail.get_explanation().map_or(0, |it| size_of_val(&*it.shortfalls));
         CERTIFICATE_BYTES
             + trade_bytes
             + detail_bytes

@@ -2,6 +2,7 @@
 
 use kairn_protocol::{AssetId, CarriedTotals, Position, Side, TradeTerms};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 /// The running net of a set of trades. It is updated as trades arrive, so that answering a funding
 /// call costs O(assets), not O(trades).
@@ -57,7 +58,7 @@ impl Net {
 }
 
 /// The result of a [`Net`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NetTotals {
     pub trade_count: u64,
     pub gross_payments: u128,

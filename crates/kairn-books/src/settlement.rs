@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_protocol::{CertifiedStatement, LogIndex, Rules, TradeDate};
 
 use super::{
-    AccountChange, Books, BooksError, BooksUpdate, RollExplanation, StatementDetail,
+    AccountChange, Books, BooksError, BooksUpdate, NetTotals, RollExplanation, StatementDetail,
     StatementRecord,
     outcomes::{BatchTrades, SettledBatch},
     verification::VerifiedBatch,
@@ -36,6 +36,8 @@ impl Books {
         }
         self.update_late_trades((verified.statement.batch_id, verified.date), &verified.outcomes);
         self.update_cancelled_joins(&verified.outcomes);
+        let waiting = self.save_waiting_nets();
+        verified.backlog_nets.shortages = self.net_shortages(&verified.outcomes);
         let batch = self.frozen.pop_front().expect("the batch was verified");
         let trades = Some(batch.period.trades.share_rows());
         self.backlog_nets = verified.backlog_nets;
@@ -82,7 +84,7 @@ impl Books {
             self.update_exclusion_reason();
         }
         let (batch_id, date, movements) = (batch.call.batch_id, verified.date, verified.movements);
-        let detail = if let Some(net) = batch.carried {
+        let mut detail = if let Some(net) = batch.carried {
             StatementDetail::Carried(self.carried_recorder.create_record(
                 date,
                 batch_id,
@@ -96,6 +98,13 @@ impl Books {
         } else {
             StatementDetail::None
         };
+        if let Some(NetTotals { trade_count, positions, .. }) = waiting.as_deref() {
+            detail = StatementDetail::Waiting {
+                trade_count: *trade_count,
+                net: self.carried_recorder.create_record(date, batch_id, positions.clone()),
+                explanation: detail.get_explanation().cloned(),
+            };
+        }
         update.days.extend(verified.opening);
         update.statements.push(StatementRecord { date, certified, movements, trades, detail });
         self.expire_id_records()

@@ -110,7 +110,8 @@ impl Books {
             return Err(BooksError::TransfersMismatch(batch_id));
         }
 
-        let mut frozen_account = batch.account.as_ref().unwrap_or(&self.checkpoint.account).clone();
+        let mut frozen_account =
+            batch.account.as_deref().unwrap_or(&self.checkpoint.account).clone();
         if batch.account.is_none() {
             batch
                 .period
@@ -263,7 +264,9 @@ impl Books {
             waiting_payments += get_waiting_payment(terms, Some(*reason));
         }
         let settled_nets = add_positions(&batch.accepted_positions, 1, &net.compute_positions());
-        let backlog_nets = BacklogNets { summary, carried, waiting_payments };
+        // `settle_batch` updates it after the observer has the statement.
+        let shortages = self.backlog_nets.shortages.clone();
+        let backlog_nets = BacklogNets { summary, carried, waiting_payments, shortages };
         (settled_nets, backlog_nets)
     }
 

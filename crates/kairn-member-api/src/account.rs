@@ -7,6 +7,7 @@ use kairn_member::{CallState, NodeRole};
 use kairn_protocol::{BatchId, Holding};
 
 use super::{
+    carried_positions::list_full_calls,
     cursor::Cursor,
     error::ApiResult,
     freshness::is_node_ready,
@@ -75,7 +76,7 @@ pub(super) async fn list_funding_calls(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<FundingCallView>> {
     let node = state.get_ready_node()?;
-    let calls = node.context().books.read().await.list_calls();
+    let calls = list_full_calls(&node).await;
     let views = state.convert(&node, calls, |names, calls: &Vec<CallState>| {
         let views = calls.iter().map(|state| FundingCallView {
             batch_id: state.call.batch_id.0,

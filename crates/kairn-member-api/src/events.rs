@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 use super::{
-    carried_positions::find_full_positions,
+    carried_positions::add_omitted_trades,
     cursor::Cursor,
     error::{ApiError, Query},
     event_views::{CheckedEvent, count_items, describe_event},
@@ -168,20 +168,21 @@ async fn read_page(
         })?;
     let mut next = Cursor { log_index: last_index.unwrap_or(through_index), ..next };
     let (mut page, mut position_count) = (Vec::new(), 0);
+    let mut may_have_backlog = true;
     for (log_index, mut event) in events {
         if log_index > next.log_index {
             break;
         }
         if let CheckedEvent::Other(Event::FundingCalled(call)) = &mut event
-            && kairn_member::books::get_carried(call).is_some()
+            && add_omitted_trades(node, call, may_have_backlog).await?
         {
-            call.positions = find_full_positions(node, call).await?;
             position_count += call.positions.len();
             if position_count >= MAX_PAGE_POSITIONS {
                 next.log_index = log_index;
             }
         }
         if let CheckedEvent::Settled(statement, result) = &mut event {
+            may_have_backlog = statement.extension.backlog.trade_count > 0;
             explain_statement(node, result, statement).await?;
         }
         page.push((log_index, event));

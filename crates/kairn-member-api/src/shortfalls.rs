@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_member::{
     MemberNode,
-    books::{RollExplanation, Shortfalls, StatementDetail},
+    books::{RollExplanation, Shortfalls},
 };
 use kairn_protocol::{BatchResult, Statement, TradeDate};
 
@@ -43,9 +43,7 @@ pub(super) async fn explain_statement(
             drop(archived_batch.wait_for(|archived| *archived >= batch_id).await);
             record = read().await?;
         }
-        if let Some(StatementDetail::Explained(stored)) = record.map(|record| record.detail) {
-            explanation = Some(stored);
-        }
+        explanation = record.and_then(|record| record.detail.get_explanation().cloned());
     }
     explanation.map_or(Ok(()), |it| it.apply_to(statement).map_err(ApiError::internal))
 }

@@ -1,9 +1,9 @@
 //! Random histories under rules 6, from a genesis and across the activation. The books must accept every honest
 //! stream wherever they restart, and the two parties of a trade must agree on its state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kairn_books::{Books, PendingTrade};
+use kairn_books::{Books, PendingTrade, get_carried};
 use kairn_protocol::*;
 use kairn_replica::testing::get_fuzz_seed_count;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -107,6 +107,12 @@ impl History {
             }
             assert_eq!(read_stream(running, stream, None), Ok(()));
             assert_eq!(read_stream(restarted, stream, None), Ok(()));
+            if let Some((_, Event::FundingCalled(call))) = stream.last()
+                && self.network.is_current()
+                && get_carried(call).is_none()
+            {
+                check_waiting_net(running, call);
+            }
             if is_restart {
                 assert_eq!(describe_books(restarted), describe_books(running));
             }
@@ -180,6 +186,28 @@ impl History {
             assert!(parked.iter().all(|number| books.find_pending(*number).is_some()));
         }
     }
+}
+
+/// Compares the waiting net of `call`, which is the last event of `books`, with a scan of the pending trades.
+fn check_waiting_net(books: &Books, call: &FundingCall) {
+    let is_waiting = |pending: &PendingTrade| {
+        pending.roll_reason.is_some_and(|it| it.is_own_shortage() || it.is_counterparty_shortage())
+            && books.find_parking_reason(pending).is_none()
+            && !call.retried.contains(pending.trade.number)
+    };
+    let (mut expected, mut expected_count) = (BTreeMap::<AssetId, i128>::new(), 0);
+    for pending in books.iter_pending(TradeNumber(0)).filter(is_waiting) {
+        let terms = pending.trade.terms;
+        let sign = if terms.side == Side::Buy { 1 } else { -1 };
+        *expected.entry(AssetId::CASH).or_default() -= sign * i128::from(terms.amount);
+        *expected.entry(terms.instrument).or_default() += sign * i128::from(terms.quantity);
+        expected_count += 1;
+    }
+    expected.retain(|_, net| *net != 0);
+    let waiting = books.list_calls().pop().unwrap().waiting;
+    let totals = waiting.map(|it| it.compute_totals()).unwrap_or_default();
+    let nets = BTreeMap::from_iter(totals.positions.iter().map(|it| (it.asset, it.net)));
+    assert_eq!((totals.trade_count, nets), (expected_count, expected));
 }
 
 fn describe_books(books: &Books) -> String {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_books::{Books, BooksUpdate, StatementDetail};
+use kairn_books::{Books, BooksUpdate};
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 
 use crate::network::{Network, encode_frames, iter_members, read_stream};
@@ -114,7 +114,7 @@ fn list_reasons(network: &Network) -> Vec<RollReason> {
         .unwrap();
     let record = update.statements.pop().unwrap();
     let mut statement = record.certified.open_statement(BUYER).unwrap();
-    if let StatementDetail::Explained(explanation) = record.detail {
+    if let Some(explanation) = record.detail.get_explanation() {
         explanation.apply_to(&mut statement).unwrap();
         assert_eq!(statement.shortfalls, read_shortfalls(network));
     }

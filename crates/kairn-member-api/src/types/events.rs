@@ -60,11 +60,11 @@ pub enum EventView {
     FundingCalled {
         batch_id: u64,
         close_time_ms: u64,
-        /// The rolled trades that rejoin with this batch. From rules 4 they are then carried.
+        /// The trades of earlier batches that join this one.
         retried: Vec<U64>,
-        /// The trades that are no longer carried, although they have not settled.
+        /// The parked trades that this batch acknowledged. Before rules 6, those that are no longer carried.
         withdrawn: Vec<U64>,
-        /// The number of carried trades. `positions` includes them.
+        /// The number of carried trades, which have rolled and wait for cover. `positions` includes them.
         carried_count: u64,
         /// The net cash of the carried trades. It is negative if the member pays.
         carried_cash: I128,

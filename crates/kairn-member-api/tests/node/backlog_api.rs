@@ -21,6 +21,51 @@ use crate::{fixture::*, process_fixture::*};
 const FULL_OUTBOX_START_TIMEOUT: Duration = Duration::from_secs(600);
 const FULL_OUTBOX_THREAD_NAME: &str = "full-outbox";
 
+/// Reads the events after `cursor` up to a call with `expected_count` carried trades. Returns its
+/// positions, and the cursor of its page's end.
+async fn find_positions(
+    api: &ApiClient,
+    mut cursor: u128,
+    expected_count: u64,
+) -> (Vec<i128>, u128) {
+    let positions = wait_until(async || {
+        let page = api.list_events(cursor, 1000).await.unwrap();
+        cursor = page.next_cursor.0;
+        page.events.into_iter().rev().find_map(|event| match event {
+            EventView::FundingCalled { positions, carried_count, .. } => {
+                (carried_count == expected_count).then_some(positions)
+            }
+            _ => None,
+        })
+    });
+    (positions.await.iter().map(|position| position.net.0).collect(), cursor)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn funding_called_event_includes_the_carried_trades() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (amount, mut cursor) = (OPENING_BALANCE + 1, 0);
+    for trade_count in 1..=2 {
+        let trade = fixture.create_trade(&format!("T{trade_count}"), amount);
+        buyer.api.submit_trades(&[trade]).await.unwrap();
+        let positions;
+        (positions, cursor) = find_positions(&seller.api, cursor, trade_count).await;
+        assert_eq!(positions, [i128::from(trade_count * amount), -i128::from(trade_count)]);
+    }
+    let expected = [i128::from(2 * amount), -2];
+    let last_batch = seller.api.get_status().await.unwrap().settled_batch + 3;
+    let has_passed = async || seller.api.get_status().await.unwrap().settled_batch > last_batch;
+    wait_until(async || has_passed().await.then_some(())).await;
+
+    // A node that has lost its disk gives the same positions for the settled batches.
+    let config = seller.stop().await;
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    let seller = MemberProcess::start(config).await;
+    assert_eq!(find_positions(&seller.api, cursor, 2).await.0, expected);
+    assert_eq!(find_positions(&seller.api, 0, 1).await.0[1].signum(), -1);
+}
+
 /// Returns what `select` gives for the first event that it accepts.
 async fn find_event<T>(api: &ApiClient, select: impl Fn(EventView) -> Option<T>) -> T {
     let mut cursor = 0;

@@ -112,21 +112,31 @@ impl Disk {
         result
     }
 
-    /// Returns the net of the trades that `batch_id` carried, unless a statement is missing.
+    /// Returns the net of the carried or waiting trades that the call of `batch_id` omits, and the number of the
+    /// waiting ones, unless a statement is missing.
     pub fn read_carried_net(
         &self,
         date: TradeDate,
         batch_id: BatchId,
-    ) -> Result<Option<Vec<Position>>, MemberError> {
-        let (mut net, mut next_batch) = (Vec::new(), Some(batch_id));
-        while let Some(batch_id) = next_batch {
-            let detail = self.read_statement(date, batch_id)?.map(|record| record.detail);
-            let Some(StatementDetail::Carried(CarriedRecord { base, positions })) = detail else {
+    ) -> Result<Option<(Vec<Position>, u64)>, MemberError> {
+        let Some(StatementRecord { detail, .. }) = self.read_statement(date, batch_id)? else {
+            return Ok(None);
+        };
+        let waiting_count = match detail {
+            StatementDetail::Waiting { trade_count, .. } => trade_count,
+            _ => 0,
+        };
+        let CarriedRecord { mut base, positions: mut net } =
+            detail.get_carried_record().cloned().unwrap_or_default();
+        while let Some(batch_id) = base {
+            let record = self.read_statement(date, batch_id)?;
+            let Some(carried) = record.as_ref().and_then(|it| it.detail.get_carried_record())
+            else {
                 return Ok(None);
             };
-            (net, next_batch) = (add_positions(&net, 1, &positions), base);
+            (net, base) = (add_positions(&net, 1, &carried.positions), carried.base);
         }
-        Ok(Some(net))
+        Ok(Some((net, waiting_count)))
     }
 
     pub(super) fn list_statement_files(

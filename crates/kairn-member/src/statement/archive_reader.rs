@@ -6,10 +6,7 @@ use kairn_protocol::{BatchId, CertifiedStatement, MemberId, Statement, TradeDate
 
 use super::trades::list_final_trades;
 use crate::{
-    BookedTrade, BooksError, MemberError,
-    archive::LinkedFile,
-    books::{StatementDetail, StatementRecord},
-    disk::Disk,
+    BookedTrade, BooksError, MemberError, archive::LinkedFile, books::StatementRecord, disk::Disk,
     statement::views::TradeState,
 };
 
@@ -144,7 +141,7 @@ impl ArchiveReader {
         let record = record.ok_or(ReadError::MissingFile)?;
         let mut statement =
             record.certified.open_statement(self.member).map_err(BooksError::from)?;
-        if let StatementDetail::Explained(explanation) = &record.detail {
+        if let Some(explanation) = record.detail.get_explanation() {
             explanation.apply_to(&mut statement)?;
         }
         Ok(Some((record, statement)))

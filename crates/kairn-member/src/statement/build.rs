@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Checkpoint,
-    books::{Amounts, Backlog, StatementDetail, StatementRecord, chain_movements},
+    books::{Amounts, Backlog, StatementRecord, chain_movements},
     statement::views::{FinalTradeLine, MovementView},
 };
 
@@ -290,7 +290,7 @@ impl Day {
                 let has_all_trades = record.trades.is_some();
                 let trades = series.take_known_trades(&mut self.reader, &mut record)?;
                 let StatementRecord { certified, movements, detail, .. } = record;
-                if let StatementDetail::Explained(explanation) = detail
+                if let Some(explanation) = detail.get_explanation()
                     && !explanation.reasons.is_empty()
                 {
                     visit(&self.header, &ProofBatch::Reasons(explanation.reasons.clone()), None)?;
