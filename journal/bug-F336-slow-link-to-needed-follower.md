@@ -17,3 +17,6 @@ so each attempt starts another handshake. `FailureDetector` (detector.rs) adapts
 **Limit.** openraft rejects writes while the last acknowledgement by a quorum is older than its lease, which is twice `election_timeout_ms`. A round trip above 1.08 s therefore still needs that setting.
 
 **Tests.** `commits_and_reads_steadily_with_a_long_round_trip_to_a_needed_follower` in kairn-consensus, and `tests/regressions/test_slow_needed_link.py`.
+
+**The test's proxy had a race.** The test failed in about one run of five, with every new connection timing out. A reset closed a socket that the proxy had just accepted, `setsockopt` then failed, and that ended the proxy's loop. It now sets the option before it
+lists the socket. Side by side, 18 of 18 runs passed with that, and 9 of 12 without. No limit or assertion changed.

@@ -30,9 +30,11 @@ class LatencyProxy:
                 except OSError:
                     client.close()
                     continue
+                # A reset may close a listed socket at once, and an error here would end the proxy.
+                for connection in (client, server):
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self.connections += [client, server]
                 for source, target in [(client, server), (server, client)]:
-                    target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     chunks = queue.SimpleQueue()
                     for task, end in [(self.read_chunks, source), (self.write_chunks, target)]:
                         threading.Thread(target=task, args=(end, chunks), daemon=True).start()
