@@ -46,6 +46,9 @@ impl Auditor {
             _ if decoded.recorded.command.is_tagged() => Some(Capability::TaggedPayloads),
             Command::SubmitRows(_) | Command::InstructTrades(_) => Some(Capability::OrderedStreams),
             Command::SetDefaultAgreement(_) => Some(Capability::DefaultAgreement),
+            Command::SetCalendar(_) | Command::ConfirmTime { .. } | Command::SplitTrades(_) => {
+                Some(Capability::BusinessDay)
+            }
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
             }

@@ -124,6 +124,14 @@ impl Books {
                 self.add_change(AccountChange::SettlementResumed)?
             }
             Event::PauseChanged { .. } => {}
+            Event::BatchDated { .. }
+            | Event::CancelledWithPredecessor { .. }
+            | Event::TradeSplit(_)
+            | Event::ChildInstructed { .. } => {
+                return Err(BooksError::UnexpectedEvent(
+                    "the books do not support the business day",
+                ));
+            }
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
             }

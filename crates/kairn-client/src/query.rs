@@ -8,9 +8,10 @@ use kairn_api::{
     proto::{QueryRequest, ReadHistoryRequest},
 };
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchView, CloseTimeline, Digest, DirectoryView, Identity,
-    MemberId, NetworkView, NodeUsage, NodeView, Principal, Query, ReplicaStatus, RequestView,
-    ScheduleSlip, StatementView, StreamId, TradeDate, TradeId, TradeView, decode, encode,
+    AccountView, Answer, BatchId, BatchView, CalendarView, CloseTimeline, Digest, DirectoryView,
+    Identity, MemberId, NetworkView, NodeUsage, NodeView, Principal, Query, ReplicaStatus,
+    RequestView, ScheduleSlip, StatementView, StreamId, TradeDate, TradeId, TradeView, decode,
+    encode,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
@@ -85,6 +86,11 @@ impl Client {
     /// From rules 6: returns the next sequence of the member's trade stream. Linearizable.
     pub async fn get_trade_sequence(&self) -> Result<u64, ClientError> {
         Ok(send_typed_query!(self, TradeSequence))
+    }
+
+    /// Returns the calendar and the business date, as the answering replica knows them.
+    pub async fn get_calendar(&self) -> Result<CalendarView, ClientError> {
+        Ok(send_typed_query!(self, Calendar))
     }
 
     /// Returns the client's first command with this [`kairn_protocol::RequestKey::key`]. Linearizable.

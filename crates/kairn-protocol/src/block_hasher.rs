@@ -3,13 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, TradeDate, TradeId, TradeNumber, TradeTerms, encode_into, limits::MAX_TRADE_ID_BYTES,
-    prefetch_line,
+    Digest, OptionalTerms, TaggedFields, TradeDate, TradeId, TradeNumber, TradeSplit, TradeTerms,
+    encode_into, limits::MAX_TRADE_ID_BYTES, prefetch_line,
 };
 
 /// BLAKE3 needs this much input to use all its SIMD lanes.
 const BLOCK_BYTES: usize = 16 << 10;
 const BLOCK_KEY: &[u8; 32] = b"kairn block hasher: a full block";
+/// These take the position of a record's trade number. Batch 0 has no trades.
+const OPTIONAL_TERMS_MARKER: [u8; 8] = 0u64.to_le_bytes();
+const SPLIT_MARKER: [u8; 8] = 1u64.to_le_bytes();
 
 /// Hashes its input in blocks, each of which starts with the digest of the one before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,19 @@ impl BlockHasher {
         record[FIELD_BYTES..].copy_from_slice(trade_id.as_padded_bytes());
         self.block.truncate(start + FIELD_BYTES + id_length);
         self.compress_blocks();
+    }
+
+    /// Must follow the [`Self::add_trade`] of the trade. It adds nothing if `terms` is empty.
+    #[inline]
+    pub fn add_optional_terms(&mut self, terms: &OptionalTerms) {
+        if !terms.is_empty() {
+            self.add_value(&(OPTIONAL_TERMS_MARKER, terms, 0u8));
+        }
+    }
+
+    /// Takes the position of the two children among the trades.
+    pub fn add_split(&mut self, split: &TradeSplit) {
+        self.add_value(&(SPLIT_MARKER, split));
     }
 
     pub fn add_value(&mut self, value: &impl Serialize) {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AgreementBacklog, BatchId, Capability, Digest, Genesis, HistoryEpochId, NetworkId, PublicKey,
-    ReplicaId, Rules, Signature, codec::read_field,
+    AgreementBacklog, BatchId, BusinessDay, Capability, Digest, Genesis, HistoryEpochId, NetworkId,
+    PublicKey, ReplicaId, Rules, Signature, TradeDate, codec::read_field,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct BatchResult {
     /// Present exactly from rules 4. The encoding of an earlier result ends before this field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub context: Option<BatchContext>,
+    /// Present if the network had a calendar at `Freeze`. Before rules 6, the encoding ends before this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub business_day: Option<BusinessDay>,
 }
 
 /// The history epoch and the directory at a batch's `CloseFunding`.
@@ -61,7 +64,16 @@ pub fn compute_directory_digest<'a>(
 
 impl Serialize for BatchResult {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
+        #[derive(Serialize)]
+        struct WithoutDay<'a>(#[serde(with = "BatchResult")] &'a BatchResult, Option<BusinessDay>);
+
+        let has_field =
+            !serializer.is_human_readable() && self.rules().has(Capability::BusinessDay);
+        if has_field && self.business_day.is_none() {
+            WithoutDay(self, None).serialize(serializer)
+        } else {
+            Self::serialize(self, serializer)
+        }
     }
 }
 
@@ -75,9 +87,9 @@ impl<'de> Deserialize<'de> for BatchResult {
     }
 }
 
-const RESULT_FIELD_COUNT: usize = 10;
+const RESULT_FIELD_COUNT: usize = 11;
 
-/// Reads [`BatchResult::context`] only if `rules_version` has it.
+/// Reads the optional fields only if `rules_version` has them.
 struct BinaryResultVisitor;
 
 impl<'de> de::Visitor<'de> for BinaryResultVisitor {
@@ -99,9 +111,13 @@ impl<'de> de::Visitor<'de> for BinaryResultVisitor {
             backlog_digest: read_field(&mut fields)?,
             next_signers: read_field(&mut fields)?,
             context: None,
+            business_day: None,
         };
         if result.rules().has(Capability::CertifiedContext) {
             result.context = read_field(&mut fields)?;
+        }
+        if result.rules().has(Capability::BusinessDay) {
+            result.business_day = read_field(&mut fields)?;
         }
         Ok(result)
     }
@@ -110,6 +126,12 @@ impl<'de> de::Visitor<'de> for BinaryResultVisitor {
 impl BatchResult {
     pub fn rules(&self) -> Rules {
         Rules::new(self.rules_version)
+    }
+
+    /// Returns the date of the daily statement that includes the batch. Without a calendar, that is the
+    /// UTC date of its close.
+    pub fn get_business_date(&self) -> TradeDate {
+        self.business_day.map_or(TradeDate::from_time_ms(self.close_time_ms), |day| day.date)
     }
 
     /// Returns the settlement digest, which replicas sign.

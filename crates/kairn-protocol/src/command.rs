@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::signed::{CommandFields, PayloadParts, RequestKey, SignedCommand};
 use crate::{
-    AssetId, AuditorId, BatchId, Capability, Digest, GatewayId, GatewayInfo, Instruction, IssuerId,
-    MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo, RowGroup, TradeDate,
-    TradeGroup, TradeInstruction, TradeKey, TradeNumber, TradeReference,
+    AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest, GatewayId, GatewayInfo,
+    Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo,
+    RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction, TradeKey, TradeNumber,
+    TradeReference,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -121,6 +122,15 @@ pub enum Command {
     /// Member, from rules 6: sets the agreement with each submitter, present or future, for which the
     /// member has set none. A trusted limit counts as a matched one.
     SetDefaultAgreement(AgreementLimit),
+    /// Operator, from rules 6: replaces the business days that have not opened, and the cut-off of the
+    /// one in progress. See [`crate::validate_calendar`].
+    SetCalendar(Vec<CalendarDay>),
+    /// Operator, from rules 6: states the current Unix time. After the replicas' clocks have advanced by more
+    /// than `max_clock_step_ms` between two batches, no date opens or ends without it.
+    ConfirmTime { time_ms: u64 },
+    /// Member, from rules 6: replaces each trade with two children. Each item takes two trade numbers,
+    /// whether or not it applies.
+    SplitTrades(Vec<SplitRequest>),
 }
 
 impl Command {
@@ -146,6 +156,9 @@ impl Command {
             | Self::SetCounterpartyHold { .. } => Capability::IdInstructions,
             Self::SubmitRows(_) | Self::InstructTrades(_) => Capability::OrderedStreams,
             Self::SetDefaultAgreement(_) => Capability::DefaultAgreement,
+            Self::SetCalendar(_) | Self::ConfirmTime { .. } | Self::SplitTrades(_) => {
+                Capability::BusinessDay
+            }
             _ => return None,
         })
     }

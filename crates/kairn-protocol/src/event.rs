@@ -7,10 +7,11 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Capability, Certificate, CertifiedStatement, DecodeError,
-    EncodedPositions, FundingCall, HistoryEpoch, LogIndex, MemberId, OptionalTerms, Outcome,
-    PublicKey, SignedCommand, StreamId, TradeDate, TradeId, TradeNumber, TradeTerms,
-    codec::read_field, decode, decode_sequence, encode_into, trade::serialize_bytes,
+    AssetAmount, AssetId, BatchId, BusinessDay, Capability, Certificate, CertifiedStatement,
+    DecodeError, EncodedPositions, FundingCall, HistoryEpoch, InstructionOutcome, LogIndex,
+    MemberId, OptionalTerms, Outcome, PublicKey, RequestVersion, SignedCommand, StreamId,
+    TradeDate, TradeId, TradeInstruction, TradeNumber, TradeSplit, TradeTerms, codec::read_field,
+    decode, decode_sequence, encode_into, trade::serialize_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,20 @@ pub enum Event {
     /// Member stream, from rules 6: whether the trades of `member` can be eligible. They cannot while it
     /// is suspended, nor from the activation of the rules until its node reports them.
     AvailabilityChanged { member: MemberId, is_available: bool },
+    /// Member stream, with a calendar: precedes each `FundingCalled`.
+    BatchDated { batch_id: BatchId, business_day: BusinessDay },
+    /// Both parties' streams, from rules 6: `trade` is cancelled, because the trade that its `after` names is.
+    CancelledWithPredecessor { trade: TradeNumber },
+    /// Both parties' streams, from rules 6: two trades of the collecting batch have replaced their parent.
+    TradeSplit(TradeSplit),
+    /// Member stream, from rules 6: the member's instruction for a split trade was applied to its descendant
+    /// `trade`, as if it had named that.
+    ChildInstructed {
+        trade: TradeNumber,
+        instruction: TradeInstruction,
+        version: RequestVersion,
+        outcome: InstructionOutcome,
+    },
 }
 
 /// A trade that another member submitted. `terms` are from the receiver's side.

@@ -6,6 +6,7 @@
 
 mod batch_verification;
 mod block_hasher;
+mod calendar;
 mod certificate;
 mod codec;
 mod command;
@@ -31,6 +32,7 @@ mod row_decoder;
 mod row_group;
 mod row_results;
 mod rules;
+mod split;
 mod statement;
 mod storage_status;
 mod tagged;
@@ -40,6 +42,7 @@ mod trade_number_set;
 
 pub use batch_verification::verify_signatures;
 pub use block_hasher::BlockHasher;
+pub use calendar::*;
 pub use certificate::*;
 pub use codec::*;
 pub use command::*;
@@ -63,6 +66,7 @@ pub use query::*;
 pub use row_group::{Row, RowGroup, TermsRow};
 pub use row_results::*;
 pub use rules::{Capability, Rules};
+pub use split::*;
 pub use statement::*;
 pub use storage_status::*;
 pub use tagged::{TaggedFields, Terminated};

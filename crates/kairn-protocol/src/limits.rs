@@ -37,3 +37,9 @@ pub const MAX_IDS_PER_QUERY: usize = 256;
 pub const MAX_MARKED_IDS: usize = 1 << 21;
 /// The batches in one [`crate::Query::ReportVerifications`].
 pub const MAX_REPORTED_BATCHES: usize = 64;
+/// The most days in one calendar.
+pub const MAX_CALENDAR_DAYS: usize = 3660;
+/// The most days from a trade date to its settlement date.
+pub const MAX_SETTLEMENT_DAYS: u16 = 1100;
+/// The most splits of one submitted trade and its descendants.
+pub const MAX_SPLITS: u16 = 100;

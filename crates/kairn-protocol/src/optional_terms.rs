@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, TaggedFields, Trade, TradeDate, TradeId, TradeKey, tagged::define_tagged_fields,
+    Digest, Side, Trade, TradeDate, TradeId, TradeKey, tagged::define_tagged_fields,
     trade::hash_short_message,
 };
 
 define_tagged_fields! {
-    /// Both parties must submit equal values. See `journal/rules-6.md`, "The business day".
+    /// Both parties must submit equal values. See `journal/business-day.md`.
     pub struct OptionalTerms {
         1 => pub settlement_date: Option<TradeDate>,
         2 => pub kind: TradeKind,
@@ -23,10 +23,30 @@ pub enum TradeKind {
     /// Delivery versus payment.
     #[default]
     Dvp,
-    /// Securities only.
+    /// Securities only: the amount is 0.
     Free,
-    /// Cash only.
+    /// Cash only, from the buyer: the instrument is [`crate::AssetId::CASH`], and the quantity is 0.
     Payment,
+}
+
+impl OptionalTerms {
+    /// Returns all terms but `after` in 20 bits, which are 0 for the defaults.
+    #[inline]
+    fn pack_scalars(&self) -> u64 {
+        let date = self.settlement_date.map_or(0, |date| 1 << 16 | u64::from(date.0));
+        date | (self.kind as u64) << 17 | u64::from(self.allows_partial) << 19
+    }
+}
+
+impl TradeKind {
+    /// Returns the party that gives and receives nothing. It must submit the trade itself.
+    pub fn get_debited_side(self) -> Option<Side> {
+        match self {
+            Self::Dvp => None,
+            Self::Free => Some(Side::Sell),
+            Self::Payment => Some(Side::Buy),
+        }
+    }
 }
 
 /// 128 bits of a hash of a trade's parties and terms, without its number, date and id.
@@ -56,10 +76,10 @@ impl Trade {
     fn hash_terms(&self, date: TradeDate, key: TradeKey, optional: Option<&OptionalTerms>) -> u128 {
         let parties = u64::from(self.buyer.0) << 16 | u64::from(self.seller.0);
         let names = u64::from(self.instrument.0) << 32 | parties;
-        let words =
-            [key.0 as u64, (key.0 >> 64) as u64, date.0.into(), names, self.quantity, self.amount];
+        let dates = u64::from(date.0) | optional.map_or(0, OptionalTerms::pack_scalars) << 16;
+        let words = [key.0 as u64, (key.0 >> 64) as u64, dates, names, self.quantity, self.amount];
         let words = words.map(u64::to_le_bytes);
-        match optional.filter(|terms| !terms.is_empty()) {
+        match optional.filter(|terms| terms.after.is_some()) {
             None => hash_short_message(words.as_flattened(), size_of_val(&words)),
             Some(terms) => {
                 let digest = Digest::hash_value("kairn optional terms", &(words, terms));

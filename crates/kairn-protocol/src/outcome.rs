@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetId, BatchId, InstructionOutcome, LogIndex, MemberId, NodeEpoch, RowResults, TradeDate,
-    TradeNumber,
+    AssetId, BatchId, InstructionOutcome, LogIndex, MemberId, NodeEpoch, RowResults,
+    SplitRejection, TradeDate, TradeNumber, TradeSplit,
 };
 
 /// The answer to a [`crate::SignedCommand`].
@@ -48,6 +48,8 @@ pub enum Receipt {
     Rows(RowResults),
     /// One outcome for each item of an `InstructTrades`.
     InstructionOutcomes(Vec<InstructionOutcome>),
+    /// One result for each item of a `SplitTrades`.
+    Splits(Vec<Result<TradeSplit, SplitRejection>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +146,16 @@ pub enum TradeRejection {
     Withdrawn,
     #[error("the network's rules have no settlement_date, kind, after or allows_partial")]
     UnsupportedTerms,
+    #[error("settlement_date must be from trade_date to 1,100 days after it")]
+    InvalidSettlementDate,
+    #[error("a free delivery must have no amount")]
+    AmountNotAllowed,
+    #[error("a payment must have no ISIN and no quantity")]
+    SecuritiesNotAllowed,
+    #[error(
+        "after does not name an accepted trade of the same two parties in the retention window"
+    )]
+    UnknownPredecessor,
 }
 
 /// Why a command was rejected.

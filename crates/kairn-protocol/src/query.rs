@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Agreement, AssetAmount, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement,
-    CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId,
-    NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, ReplicaId, ReplicaInfo,
-    ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
+    Agreement, AssetAmount, AssetId, BatchId, BatchReport, CalendarView, Certificate,
+    CertifiedStatement, CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch, IssuerId,
+    LogIndex, MemberId, NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, ReplicaId,
+    ReplicaInfo, ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -71,6 +71,8 @@ pub enum Query {
     Usage { start_ms: u64, end_ms: u64 },
     /// From rules 6: the next sequence of the calling member's trade stream. Linearizable.
     TradeSequence,
+    /// The calendar and the business date, as the answering replica knows them. It answers even without a majority.
+    Calendar,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -109,6 +111,7 @@ pub enum Answer {
     ScheduleSlip(ScheduleSlip),
     Usage(Vec<NodeUsage>),
     TradeSequence(u64),
+    Calendar(CalendarView),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -160,6 +160,8 @@ define_capabilities! {
         OrderedStreams,
         /// [`crate::Command::SetDefaultAgreement`].
         DefaultAgreement,
+        /// [`crate::OptionalTerms`], the calendar and splits.
+        BusinessDay,
         /// A trade joins a batch only once it can settle, and a close's work follows its changes.
         EligibleTrades,
         /// A replica's log, history and snapshots are written in stored format 3.

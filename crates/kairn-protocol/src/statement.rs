@@ -38,11 +38,19 @@ pub enum RollReason {
     OwnNotAuthorised,
     /// From rules 4: the member's balances sufficed, but it did not answer the funding call.
     OwnNoAnswer,
+    /// From rules 6: the trade's settlement date has not opened.
+    NotDue,
+    /// From rules 6: the network is closed.
+    NetworkClosed,
+    /// From rules 6: the trade that `after` names has not settled.
+    AwaitsPredecessor,
+    /// From rules 6: two children have replaced the trade. A later statement lists it in `cancelled`.
+    Split,
 }
 
 impl RollReason {
     /// Every reason, in ascending order, which is the order of the discriminants.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 16] = [
         Self::OwnCash,
         Self::OwnSecurities,
         Self::CounterpartyCash,
@@ -55,6 +63,10 @@ impl RollReason {
         Self::CounterpartyUnmatched,
         Self::OwnNotAuthorised,
         Self::OwnNoAnswer,
+        Self::NotDue,
+        Self::NetworkClosed,
+        Self::AwaitsPredecessor,
+        Self::Split,
     ];
 
     /// Returns whether the trade rolled because the party that is given this reason lacked cover.
@@ -93,7 +105,7 @@ pub struct Statement {
     /// Non-empty sets, in ascending order of reason.
     pub rolled: Vec<(RollReason, TradeNumberSet)>,
     /// Trades that settled together with their linked opposite trades, with no movement. They are
-    /// not in the batch's positions.
+    /// not in the batch's positions. From rules 6, it also has the trades that were split.
     pub cancelled: TradeNumberSet,
     /// The further cover per asset, in ascending order, with which none of the trades of `rolled`
     /// would have rolled for its own cash or securities. From rules 6 it is empty, and the member computes it.

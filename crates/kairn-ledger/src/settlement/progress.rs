@@ -123,6 +123,7 @@ impl Proposal {
             backlog_digest,
             next_signers: close.next_signers,
             context: close.context,
+            business_day: None,
         };
         if options.has_wrong_result_fault {
             result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());

@@ -135,6 +135,10 @@ pub fn describe_roll_reason(reason: RollReason) -> String {
         RollReason::CounterpartyUnmatched => "counterparty_unmatched",
         RollReason::OwnNotAuthorised => "own_not_authorised",
         RollReason::OwnNoAnswer => "own_no_answer",
+        RollReason::NotDue => "not_due",
+        RollReason::NetworkClosed => "network_closed",
+        RollReason::AwaitsPredecessor => "awaits_predecessor",
+        RollReason::Split => "split",
     };
     keyword.to_owned()
 }

@@ -40,7 +40,7 @@ pub(super) struct MemberResult {
 struct TradeOutcome(u64);
 
 impl TradeOutcome {
-    const REASON_BITS: u32 = 4;
+    const REASON_BITS: u32 = 5;
 
     /// `end` is the first number of the next batch.
     #[inline]
