@@ -52,8 +52,7 @@ impl Books {
         }
         match event {
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
-                let trade =
-                    BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
+                let trade = BookedTrade::new(number, (trade_date, trade_id), terms);
                 let match_state = match self.get_agreement_mode(terms.counterparty) {
                     Some(AgreementMode::Matched) => MatchState::Unmatched,
                     _ => MatchState::NoRecord,

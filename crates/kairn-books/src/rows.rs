@@ -15,14 +15,12 @@ impl Books {
         &mut self,
         notice: &SubmissionNotice,
     ) -> Result<BookedTrade, BooksError> {
-        let SubmissionNotice { number, trade_date, trade_id, terms, is_unmatched, .. } = *notice;
-        let trade = BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
+        let trade = BookedTrade::from(notice);
         // Only an agreement that the member signed lets one submission bind it, whatever a replica says.
-        let is_trusted = !is_unmatched
-            && self.get_agreement_mode(terms.counterparty) == Some(AgreementMode::Trusted);
+        let is_trusted = !notice.is_unmatched
+            && self.get_agreement_mode(trade.terms.counterparty) == Some(AgreementMode::Trusted);
         let match_state = if is_trusted { MatchState::NoRecord } else { MatchState::Unmatched };
-        let optional_terms = Some(&notice.optional_terms);
-        self.add_trade(&NewTrade { optional_terms, ..NewTrade::new(&trade, match_state) })?;
+        self.add_trade(&NewTrade::new(&trade, match_state))?;
         Ok(trade)
     }
 
@@ -62,13 +60,8 @@ impl Books {
                         true => MatchState::UnmatchedWithOwnRecord,
                         false => MatchState::OwnRecord,
                     };
-                    let (optional_terms, version) = (row.optional_terms.as_deref(), row.version);
-                    self.add_trade(&NewTrade {
-                        trade: &trade,
-                        optional_terms,
-                        match_state,
-                        version,
-                    })?;
+                    let version = row.version;
+                    self.add_trade(&NewTrade { trade: &trade, match_state, version })?;
                     if row.is_held {
                         self.instruct_trade(number, TradeInstruction::Hold, version)?;
                     }
@@ -113,8 +106,5 @@ fn build_trade(
     number: TradeNumber,
     sequence: u64,
 ) -> Result<BookedTrade, BooksError> {
-    let trade_id = TradeId::from_parts(&group.id_prefix, row.id)
-        .ok_or(BooksError::OutcomeMismatch(sequence))?;
-    let (trade_date, terms) = (group.trade_date, row.terms);
-    Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: true })
+    BookedTrade::from_row(group, row, number).ok_or(BooksError::OutcomeMismatch(sequence))
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BlockHasher, OptionalTerms, RequestVersion, RollReason, TaggedFields, TradeDate, TradeId,
-    TradeKey, TradeNumber, TradeTerms, decode, encode_into,
+    BlockHasher, OptionalTerms, RequestVersion, RollReason, RowGroup, SubmissionNotice,
+    TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber, TradeTerms, decode,
+    encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +16,50 @@ pub struct BookedTrade {
     pub trade_date: TradeDate,
     pub trade_id: TradeId,
     pub terms: TradeTerms,
+    /// `None` instead of empty terms.
+    pub optional_terms: Option<OptionalTerms>,
     pub is_own_submission: bool,
 }
 
+impl From<&SubmissionNotice> for BookedTrade {
+    #[inline]
+    fn from(notice: &SubmissionNotice) -> Self {
+        let SubmissionNotice { number, trade_date, trade_id, terms, .. } = *notice;
+        let optional_terms = (!notice.optional_terms.is_empty()).then_some(notice.optional_terms);
+        Self { optional_terms, ..Self::new(number, (trade_date, trade_id), terms) }
+    }
+}
+
 impl BookedTrade {
+    /// Returns a counterparty's trade without optional terms.
+    #[inline]
+    pub fn new(
+        number: TradeNumber,
+        (trade_date, trade_id): (TradeDate, TradeId),
+        terms: TradeTerms,
+    ) -> Self {
+        Self { number, trade_date, trade_id, terms, optional_terms: None, is_own_submission: false }
+    }
+
+    /// Returns the trade that the member's own `row` of `group` states, or `None` if its id is invalid.
+    #[inline]
+    pub fn from_row(group: &RowGroup, row: &TermsRow<&[u8]>, number: TradeNumber) -> Option<Self> {
+        Some(Self {
+            number,
+            trade_date: group.trade_date,
+            trade_id: TradeId::from_parts(&group.id_prefix, row.id)?,
+            terms: row.terms,
+            optional_terms: row.optional_terms.as_deref().copied(),
+            is_own_submission: true,
+        })
+    }
+
     #[inline]
     pub fn add_to_hasher(&self, hasher: &mut BlockHasher) {
         hasher.add_trade(self.number, self.trade_date, &self.trade_id, &self.terms);
+        if let Some(terms) = &self.optional_terms {
+            hasher.add_optional_terms(terms);
+        }
     }
 }
 
@@ -77,7 +115,6 @@ impl MatchState {
 /// A trade that a batch has just accepted.
 pub(crate) struct NewTrade<'a> {
     pub trade: &'a BookedTrade,
-    pub optional_terms: Option<&'a OptionalTerms>,
     pub match_state: MatchState,
     /// That of the member's row, if it is the submitter.
     pub version: RequestVersion,
@@ -86,7 +123,7 @@ pub(crate) struct NewTrade<'a> {
 impl<'a> NewTrade<'a> {
     #[inline]
     pub fn new(trade: &'a BookedTrade, match_state: MatchState) -> Self {
-        Self { trade, optional_terms: None, match_state, version: RequestVersion(0) }
+        Self { trade, match_state, version: RequestVersion(0) }
     }
 }
 
@@ -134,7 +171,8 @@ impl Rows {
     pub fn get_trade(&self, index: usize) -> BookedTrade {
         let Row { number, terms, trade_date, flags, .. } = self.rows[index];
         let is_own_submission = flags & OWN_SUBMISSION_FLAG != 0;
-        BookedTrade { number, trade_date, trade_id: self.get_id(index), terms, is_own_submission }
+        let (trade_id, optional_terms) = (self.get_id(index), self.get_optional_terms(index));
+        BookedTrade { number, trade_date, trade_id, terms, optional_terms, is_own_submission }
     }
 
     #[inline]
@@ -143,6 +181,7 @@ impl Rows {
     }
 
     /// Returns `None` for a plain trade.
+    #[inline]
     pub fn get_optional_terms(&self, index: usize) -> Option<OptionalTerms> {
         let bytes = self.split_id_bytes(index).1?;
         Some(decode(bytes).expect("the table holds valid optional terms"))
@@ -166,11 +205,11 @@ impl Rows {
     }
 
     #[inline]
-    fn push(&mut self, trade: &BookedTrade, optional_terms: Option<&OptionalTerms>) {
+    fn push(&mut self, trade: &BookedTrade) {
         let BookedTrade { number, trade_date, terms, is_own_submission, .. } = *trade;
         let mut flags = u8::from(is_own_submission) * OWN_SUBMISSION_FLAG;
         self.trade_ids.extend_from_slice(trade.trade_id.as_bytes());
-        if let Some(optional_terms) = optional_terms.filter(|terms| !terms.is_empty()) {
+        if let Some(optional_terms) = &trade.optional_terms {
             encode_into(&(0u8, optional_terms), &mut self.trade_ids);
             flags |= OPTIONAL_TERMS_FLAG;
         }
@@ -229,8 +268,8 @@ impl TradeTable {
     /// Appends `trade`, whose number is above [`Self::last_number`].
     #[inline]
     pub(crate) fn push(&mut self, new: &NewTrade) {
-        let NewTrade { trade, optional_terms, match_state, version } = *new;
-        Arc::make_mut(&mut self.rows).push(trade, optional_terms);
+        let NewTrade { trade, match_state, version } = *new;
+        Arc::make_mut(&mut self.rows).push(trade);
         self.set_version(self.states.len(), version);
         self.states.push(RowState { stage: Stage::Pending, roll_reason: None, match_state });
         self.pending_count += 1;

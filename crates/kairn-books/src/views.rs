@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Agreement, AgreementLimit, BatchId, CommandStream, HistoryEpochId, Holding, LogIndex, MemberId,
-    OptionalTerms, RequestKey, RequestVersion, RollReason, TradeDate, TradeKey, TradeNumber,
+    RequestKey, RequestVersion, RollReason, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::{Books, FinishedRequest, PendingTrade, RollExplanation, TradeInstructions, TradeTable};
@@ -175,12 +175,6 @@ impl Books {
     pub fn get_submission_version(&self, number: TradeNumber) -> Option<RequestVersion> {
         let (table, index) = self.find_row(number)?;
         table.get_match_state(index).has_own_record().then(|| table.get_version(index))
-    }
-
-    /// Returns `None` unless the trade is pending and has optional terms.
-    pub fn get_optional_terms(&self, number: TradeNumber) -> Option<OptionalTerms> {
-        let (table, index) = self.find_row(number)?;
-        table.get_rows().get_optional_terms(index)
     }
 
     fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {

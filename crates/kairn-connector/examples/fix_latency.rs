@@ -70,7 +70,7 @@ fn measure_api(config: &ConnectorConfig, workload: &Workload) -> anyhow::Result<
             isin: workload.isin.clone(),
             quantity: U64(1),
             amount: U64(1),
-            hold: false,
+            ..TradeRequest::default()
         }));
         let client = client.clone();
         let request = async move { (client.submit_trades(&trades).await, Instant::now()) };

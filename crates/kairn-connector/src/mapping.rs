@@ -144,7 +144,7 @@ impl TradeMapper {
                 isin: fields.isin.to_owned(),
                 quantity: U64(self.parse_quantity(fields.quantity)?),
                 amount: U64(self.parse_amount(fields.amount, fields.currency)?),
-                hold: false,
+                ..TradeRequest::default()
             },
             trade_date: fields.trade_date,
             side: fields.side,

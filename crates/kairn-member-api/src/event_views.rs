@@ -6,9 +6,8 @@ use kairn_member::{
 };
 use kairn_protocol::{
     AssetAmount, BatchResult, Command, Digest, Event, Instruction, InstructionOutcome, Outcome,
-    Receipt, RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, SubmissionNotice,
-    TradeAck, TradeAcks, TradeDate, TradeGroup, TradeId, TradeInstruction, TradeNumber,
-    TradeRejection,
+    Receipt, RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, TradeAck, TradeAcks,
+    TradeDate, TradeGroup, TradeId, TradeInstruction, TradeNumber, TradeRejection,
 };
 
 use super::{
@@ -54,21 +53,15 @@ pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Ve
     };
     match *event {
         Event::TradeReceived { number, trade_date, trade_id, terms } => {
-            let trade =
-                BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
-            push_accepted(names, &trade, false, views);
+            push_accepted(
+                names,
+                &BookedTrade::new(number, (trade_date, trade_id), terms),
+                false,
+                views,
+            );
         }
-        Event::CounterpartySubmitted(SubmissionNotice {
-            number,
-            trade_date,
-            trade_id,
-            terms,
-            is_unmatched,
-            ..
-        }) => {
-            let trade =
-                BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
-            push_accepted(names, &trade, is_unmatched, views);
+        Event::CounterpartySubmitted(ref notice) => {
+            push_accepted(names, &notice.into(), notice.is_unmatched, views)
         }
         Event::CommandRecorded(ref recorded) => describe_command(names, recorded, views),
         Event::Deposited(ref amounts) => {
@@ -232,10 +225,9 @@ fn describe_rows(
         let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id) else { continue };
         match result {
             RowResult::Accepted { number, is_unmatched } => {
-                let terms = row.terms;
-                let trade =
-                    BookedTrade { number, trade_date, trade_id, terms, is_own_submission: true };
-                push_accepted(names, &trade, is_unmatched, views);
+                if let Some(trade) = BookedTrade::from_row(group, &row, number) {
+                    push_accepted(names, &trade, is_unmatched, views);
+                }
             }
             RowResult::Rejected(rejection) => {
                 views.push(describe_rejection(trade_date, trade_id, rejection))
@@ -257,6 +249,7 @@ fn describe_group(names: &Names, group: &TradeGroup, acks: &TradeAcks, views: &m
                     trade_date,
                     trade_id,
                     terms: row.terms,
+                    optional_terms: None,
                     is_own_submission: true,
                 };
                 push_accepted(names, &trade, false, views);

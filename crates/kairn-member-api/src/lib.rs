@@ -21,6 +21,7 @@ mod names;
 #[allow(dead_code)]
 #[path = "../../kairn-member/tests/node/fixture.rs"]
 mod node_fixture;
+mod optional_terms;
 mod order_token;
 mod problems;
 mod process;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, response::Response};
 use futures::{StreamExt, stream};
-use kairn_member::{NewRow, NodeRole, RequestStart, TradeIntake};
+use kairn_member::{BookedTrade, NewRow, NewTrade, NodeRole, RequestStart, TradeIntake};
 use kairn_protocol::TradeNumber;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -16,7 +16,7 @@ use super::{
     names::Names,
     responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     state::{ApiState, NETWORK_TIMEOUT},
-    types::{Promotion, QueuedPage, TradeRequest, U64},
+    types::{Promotion, QueuedPage, TradeRequest},
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -115,16 +115,12 @@ async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, A
     Ok(stream_json(&page, jobs.buffered(MAX_CONCURRENT_JOBS)))
 }
 
-fn describe_queued(names: &Names, NewRow { trade: queued, is_held, .. }: &NewRow) -> TradeRequest {
-    let trade = queued.terms.to_trade(names.member, TradeNumber(0));
-    TradeRequest {
-        trade_id: queued.trade_id.to_string(),
-        trade_date: queued.trade_date.to_string(),
-        buyer: names.get_bic(trade.buyer),
-        seller: names.get_bic(trade.seller),
-        isin: names.get_asset_name(trade.instrument),
-        quantity: U64(trade.quantity),
-        amount: U64(trade.amount),
-        hold: *is_held,
-    }
+fn describe_queued(names: &Names, row: &NewRow) -> TradeRequest {
+    let NewTrade { trade_date, trade_id, terms } = row.trade;
+    let optional_terms = row.optional_terms.as_deref().copied();
+    let trade = BookedTrade {
+        optional_terms,
+        ..BookedTrade::new(TradeNumber(0), (trade_date, trade_id), terms)
+    };
+    TradeRequest { hold: row.is_held, ..names.describe_trade(&trade).into() }
 }

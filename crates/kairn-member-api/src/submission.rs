@@ -81,8 +81,11 @@ pub(super) async fn submit_trades(
     }
     let intake = state.get_intake()?;
     let mut rows = SubmittedRows::read_body(&state, &intake, body).await?;
-    if let Some(oldest) = rows.valid_rows.first() {
-        check_trade_date(oldest.trade.trade_date, *state.last_padded_date.lock())?;
+    let last_padded_date = *state.last_padded_date.lock();
+    if last_padded_date.is_some()
+        && let Some(oldest) = rows.valid_rows.iter().map(|row| row.trade.trade_date).min()
+    {
+        check_trade_date(oldest, last_padded_date)?;
     }
     let timeout = parameters
         .timeout_ms

@@ -5,10 +5,10 @@ use std::{pin::pin, sync::Arc};
 use axum::body::Body;
 use futures::{Stream, TryStreamExt, stream};
 use kairn_client::Directory;
-use kairn_member::{NewRow, NewTrade, TradeIntake};
+use kairn_member::{NewRow, NewTrade, TradeIntake, compute_link_depths};
 use kairn_protocol::{
-    Side, TradeAck, TradeDate, TradeId, TradeRejection, TradeTerms, parse_trade_date,
-    parse_trade_id,
+    AssetId, OptionalTerms, Side, TradeAck, TradeDate, TradeId, TradeRejection, TradeTerms,
+    parse_trade_date, parse_trade_id,
 };
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
@@ -16,9 +16,11 @@ use super::{
     error::{ApiError, shorten_text},
     freshness::PROBE_TIMEOUT,
     names::Names,
+    optional_terms::{get_text, parse_optional_terms},
     responses::MAX_CONCURRENT_JOBS,
     state::ApiState,
     trade_decoder::{BodySplitter, BorrowedTrade, DecodeError, Fragment, check_submission_size},
+    types::TradeKindView,
 };
 
 /// The memory that each request may use outside the shared budget, so that large requests cannot
@@ -28,6 +30,9 @@ const UNBUDGETED_BYTES: usize = 256 << 10;
 const MAX_ECHOED_ID_BYTES: usize = 128;
 /// A body of up to this size takes under 0.1 ms, and stays on the request's thread.
 const MAX_INLINE_BYTES: usize = 16 << 10;
+
+const MAX_INLINE_ROWS: usize = 100;
+const CYCLE_REASON: &str = "after leads to a cycle among the trades of this request";
 
 /// A trade that the node does not queue.
 pub(super) struct InvalidRow {
@@ -49,6 +54,8 @@ pub(super) struct SubmittedRows {
     pub valid_rows: Vec<NewRow>,
     /// Whether the network has not confirmed that the unknown names do not exist.
     pub are_names_stale: bool,
+    /// Whether a row has a predecessor.
+    has_links: bool,
     used_bytes: usize,
     /// One permit per byte of the shared budget.
     permits: Vec<OwnedSemaphorePermit>,
@@ -93,11 +100,20 @@ impl SubmittedRows {
         if !rows.valid_rows.is_sorted_by_key(|row| row.trade.trade_date) {
             rows = state.environment.run_blocking(move || rows.sort_by_date()).await;
         }
+        if rows.has_links {
+            rows = state
+                .run_sized_job(rows.rows.len() <= MAX_INLINE_ROWS, move || rows.sort_by_links())
+                .await;
+        }
         Ok(rows)
     }
 
     fn push_row(&mut self, trade: ResolvedRow) {
         let row = trade.map(|trade| {
+            if let Some(terms) = &trade.optional_terms {
+                self.used_bytes += size_of::<OptionalTerms>();
+                self.has_links |= terms.after.is_some();
+            }
             self.valid_rows.push(trade);
             self.valid_rows.len() - 1
         });
@@ -128,6 +144,38 @@ impl SubmittedRows {
         indexes.into_iter().enumerate().for_each(|(sorted_index, index)| *index = sorted_index);
         self.valid_rows.sort_by_key(|row| row.trade.trade_date);
         self
+    }
+
+    /// Puts each predecessor before its successors in `valid_rows`, and rejects the rows of a cycle.
+    fn sort_by_links(mut self) -> Self {
+        let links = self.valid_rows.iter().map(|NewRow { trade, optional_terms, .. }| {
+            let after = optional_terms.as_ref().and_then(|terms| terms.after.as_ref());
+            (
+                (trade.trade_date, trade.trade_id.as_bytes()),
+                after.map(|(date, id)| (*date, id.as_bytes())),
+            )
+        });
+        let Some(depths) = compute_link_depths(links) else { return self };
+        let mut rows =
+            Vec::from_iter(self.rows.iter_mut().filter_map(|row| Some((*row.as_ref().ok()?, row))));
+        rows.sort_unstable_by_key(|(index, _)| (depths[*index], *index));
+        let mut sorted_rows = Vec::with_capacity(rows.len());
+        for (index, row) in rows {
+            let NewTrade { trade_date, trade_id, .. } = self.valid_rows[index].trade;
+            *row = match depths[index] {
+                Some(_) => {
+                    sorted_rows.push(self.valid_rows[index].clone());
+                    Ok(sorted_rows.len() - 1)
+                }
+                None => Err(Box::new(InvalidRow {
+                    trade_id: trade_id.to_string(),
+                    id: Some((trade_date, trade_id)),
+                    reason: CYCLE_REASON.to_owned(),
+                    has_unknown_name: false,
+                })),
+            };
+        }
+        Self { valid_rows: sorted_rows, ..self }
     }
 }
 
@@ -174,11 +222,17 @@ fn resolve_row(
     let trade_date = trade_date.clone().map_err(|reason| create_invalid(None, reason, false))?;
     let trade_id = parse_trade_id(&request.trade_id)
         .map_err(|error| create_invalid(None, format!("trade_id {error}"), false))?;
+    let optional_terms = parse_optional_terms(request, trade_date)
+        .map_err(|reason| create_invalid(Some((trade_date, trade_id)), reason, false))?;
     let terms = resolve_terms(names, request).map_err(|rejection| {
         let has_unknown_name = rejection != TradeRejection::SubmitterNotParty;
         create_invalid(Some((trade_date, trade_id)), rejection.to_string(), has_unknown_name)
     })?;
-    Ok(NewRow { is_held: request.hold, ..NewTrade { trade_date, trade_id, terms }.into() })
+    Ok(NewRow {
+        optional_terms,
+        is_held: request.hold,
+        ..NewTrade { trade_date, trade_id, terms }.into()
+    })
 }
 
 fn resolve_terms(names: &Names, request: &BorrowedTrade) -> Result<TradeTerms, TradeRejection> {
@@ -188,15 +242,18 @@ fn resolve_terms(names: &Names, request: &BorrowedTrade) -> Result<TradeTerms, T
         (buyer, seller) if seller == names.member => (Side::Sell, buyer),
         _ => return Err(TradeRejection::SubmitterNotParty),
     };
-    let instrument =
-        names.find_instrument(&request.isin).ok_or(TradeRejection::UnknownInstrument)?;
-    let (quantity, amount) = (request.quantity.0, request.amount.0);
+    let instrument = match request.kind {
+        TradeKindView::Payment => AssetId::CASH,
+        _ => (names.find_instrument(get_text(&request.isin).unwrap_or_default()))
+            .ok_or(TradeRejection::UnknownInstrument)?,
+    };
+    let [quantity, amount] = [request.quantity, request.amount].map(|it| it.unwrap_or_default().0);
     Ok(TradeTerms { side, counterparty, instrument, quantity, amount })
 }
 
 #[cfg(test)]
 mod tests {
-    use kairn_protocol::{AssetId, MemberId};
+    use kairn_protocol::MemberId;
 
     use super::*;
 

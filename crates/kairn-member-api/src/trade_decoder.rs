@@ -6,12 +6,15 @@ use std::borrow::Cow;
 use serde::Deserialize;
 use serde_path_to_error::Segment;
 
-use super::{error::ApiError, types::U64};
+use super::{
+    error::ApiError,
+    types::{TradeKindView, U64},
+};
 
 /// The most trades in one request, and in one page of pending trades.
 pub const MAX_REQUEST_TRADES: usize = 1_000_000;
 const MAX_SUBMISSION_BYTES: u64 = 384 << 20;
-/// The most text in the fields of one trade. A valid one has under 100 bytes.
+/// The most text in the fields of one trade. A valid one has under 200 bytes.
 const MAX_TRADE_BYTES: usize = 4096;
 /// Under a millisecond of decoding.
 const FRAGMENT_BYTES: usize = 256 << 10;
@@ -32,11 +35,47 @@ pub(super) struct BorrowedTrade<'a> {
     #[serde(borrow)]
     pub seller: Cow<'a, str>,
     #[serde(borrow)]
-    pub isin: Cow<'a, str>,
-    pub quantity: U64,
-    pub amount: U64,
+    pub isin: Option<BorrowedText<'a>>,
+    pub quantity: Option<U64>,
+    pub amount: Option<U64>,
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    pub settlement_date: Option<BorrowedText<'a>>,
+    #[serde(default, skip_serializing_if = "TradeKindView::is_dvp")]
+    pub kind: TradeKindView,
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    pub after: Option<BorrowedText<'a>>,
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    pub after_trade_date: Option<BorrowedText<'a>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_partial: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hold: bool,
+}
+
+/// Directly inside an `Option`, a `Cow` never borrows.
+#[derive(Deserialize)]
+#[cfg_attr(test, derive(serde::Serialize))]
+#[serde(transparent)]
+pub(super) struct BorrowedText<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+impl BorrowedTrade<'_> {
+    /// Returns a field that the trade's kind needs, and that is absent.
+    fn find_missing_field(&self) -> Option<&'static str> {
+        let has_securities = self.kind != TradeKindView::Payment;
+        let fields = [
+            ("isin", has_securities && self.isin.is_none()),
+            ("quantity", has_securities && self.quantity.is_none()),
+            ("amount", self.kind != TradeKindView::Free && self.amount.is_none()),
+        ];
+        fields.into_iter().find_map(|(name, is_missing)| is_missing.then_some(name))
+    }
+
+    fn count_text_bytes(&self) -> usize {
+        let required = [&self.trade_id, &self.trade_date, &self.buyer, &self.seller];
+        let optional = [&self.isin, &self.settlement_date, &self.after, &self.after_trade_date];
+        let optional = optional.map(|text| text.as_ref().map_or(0, |text| text.0.len()));
+        required.map(|text| text.len()).iter().chain(&optional).sum()
+    }
 }
 
 #[derive(Deserialize)]
@@ -92,12 +131,19 @@ impl Fragment {
         // Validating UTF-8 once is faster than validating each string.
         let request = str::from_utf8(&self.0).ok().and_then(|it| serde_json::from_str(it).ok());
         let BorrowedRequest { trades } = request.ok_or_else(|| self.locate_error())?;
-        let is_too_large = trades.iter().any(|trade| {
-            let BorrowedTrade { trade_id, trade_date, buyer, seller, isin, .. } = trade;
-            let lengths = [trade_id, trade_date, buyer, seller, isin].map(|field| field.len());
-            lengths.iter().sum::<usize>() > MAX_TRADE_BYTES
-        });
-        if is_too_large { Err(DecodeError::TooLarge) } else { Ok(trades) }
+        for (index, trade) in trades.iter().enumerate() {
+            if trade.count_text_bytes() > MAX_TRADE_BYTES {
+                return Err(DecodeError::TooLarge);
+            }
+            if let Some(name) = trade.find_missing_field() {
+                let path = vec![Segment::Map { key: "trades".to_owned() }, Segment::Seq { index }];
+                return Err(DecodeError::Invalid {
+                    path,
+                    cause: format!("missing field `{name}`"),
+                });
+            }
+        }
+        Ok(trades)
     }
 
     /// Tracking the path doubles the time, so only an invalid fragment is decoded that way.

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 pub use kairn_member::statement::views::{
     BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, I128, MovementKind,
-    MovementView, PendingLine, TradeState, TradeView, U64, U128,
+    MovementView, PendingLine, TradeKindView, TradeState, TradeView, U64, U128,
 };
 
 pub use self::events::{EventPage, EventView, RolledTrades};
@@ -163,7 +163,8 @@ pub struct QueuedPage {
     pub no_conflict_hold_indexes: Vec<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// Both parties must submit equal values of every field but `hold`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TradeRequest {
     /// 1 to 52 printable ASCII characters, without a space at either end.
@@ -173,13 +174,51 @@ pub struct TradeRequest {
     pub trade_date: String,
     pub buyer: String,
     pub seller: String,
+    /// Only a payment may omit it, and `quantity`.
+    #[serde(default)]
     pub isin: String,
+    #[serde(default)]
     pub quantity: U64,
-    /// The total cash that the buyer pays, in minor units.
+    /// The total cash that the buyer pays, in minor units. Only a free delivery may omit it.
+    #[serde(default)]
     pub amount: U64,
+    /// `YYYY-MM-DD`. The trade settles on that business date or later. Without it, the trade is due at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_date: Option<String>,
+    #[serde(default, skip_serializing_if = "TradeKindView::is_dvp")]
+    pub kind: TradeKindView,
+    /// The id of an earlier trade of the same two parties, which must settle first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+    /// The trade date of `after`. The default is `trade_date`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_trade_date: Option<String>,
+    /// Whether the seller may split the trade, to deliver a part of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_partial: bool,
     /// Whether the member holds the trade from this submission on. It is no term of the trade.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hold: bool,
+}
+
+impl From<TradeView> for TradeRequest {
+    fn from(view: TradeView) -> Self {
+        Self {
+            trade_id: view.trade_id,
+            trade_date: view.trade_date,
+            buyer: view.buyer,
+            seller: view.seller,
+            isin: view.isin,
+            quantity: view.quantity,
+            amount: view.amount,
+            settlement_date: view.settlement_date,
+            kind: view.kind,
+            after: view.after,
+            after_trade_date: view.after_trade_date,
+            allows_partial: view.allows_partial,
+            hold: false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

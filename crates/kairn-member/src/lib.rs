@@ -51,7 +51,7 @@ pub use kairn_books::{
 pub use kairn_http::TlsConfig;
 pub use kairn_outbox::{
     NewRow, NewTrade, OrderToken, OutboxError, RequestOrder, RequestStart, Submission,
-    SubmissionProgress, Topic,
+    SubmissionProgress, Topic, compute_link_depths,
 };
 pub use node::{MemberNode, NodeConfig, NodeOptions};
 pub use outbox::{Delay, MAX_QUEUED_TRADES, Outbox, OutboxStatus};

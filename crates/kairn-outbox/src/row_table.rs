@@ -9,7 +9,7 @@ use std::{
     hash::BuildHasher,
 };
 
-use kairn_protocol::{RequestVersion, TradeDate, TradeNumber, TradeTerms};
+use kairn_protocol::{RequestVersion, TradeDate, TradeId, TradeNumber, TradeTerms};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 
@@ -70,6 +70,8 @@ pub(crate) struct RowTable {
     variant_contents: FxHashMap<u64, RowHandle>,
     /// The further waiters of a row, by serial.
     repeats: FxHashMap<u64, Vec<Waiter>>,
+    /// The rows that have left the scheduler until their predecessor has its result, by that row's serial.
+    successors: FxHashMap<u64, Vec<RowHandle>>,
 }
 
 fn hash_contents(id_hash: IdHash, row: &NewRow) -> u64 {
@@ -194,6 +196,31 @@ impl RowTable {
             waiter,
         });
         (handle, row)
+    }
+
+    /// Returns whether the row would overtake an older row of its predecessor. [`Self::take_successors`] then returns
+    /// it for that row.
+    pub fn wait_for_predecessor(
+        &mut self,
+        handle: RowHandle,
+        (date, trade_id): (TradeDate, TradeId),
+    ) -> bool {
+        let is_unsigned = |older: &RowHandle| {
+            let QueuedRow { row, phase, .. } = &self.rows[older.slot];
+            older.serial < handle.serial
+                && row.trade.trade_date == date
+                && matches!(phase, RowPhase::Blocked | RowPhase::Queued)
+        };
+        let predecessor = self.iter_variants(IdHash::from_id(&trade_id)).filter(is_unsigned).max();
+        predecessor.map(|it| self.successors.entry(it.serial).or_default().push(handle)).is_some()
+    }
+
+    #[inline]
+    pub fn take_successors(&mut self, handle: RowHandle) -> Vec<RowHandle> {
+        if self.successors.is_empty() {
+            return Vec::new();
+        }
+        self.successors.remove(&handle.serial).unwrap_or_default()
     }
 
     pub fn add_repeat(&mut self, handle: RowHandle, waiter: Waiter) {

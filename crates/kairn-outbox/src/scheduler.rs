@@ -65,10 +65,18 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
-    /// Adds a row if it is `Queued`, and marks it `Signed`. Returns false if it does not fit.
+    /// Adds a row if it is `Queued` and overtakes no predecessor, and marks it `Signed`. Returns false if it does not fit.
     fn add_row(&mut self, handle: RowHandle, table: &mut RowTable) -> bool {
         let row = table.get_row_mut(handle).filter(|row| row.phase == RowPhase::Queued);
-        let Some(row) = row else { return true };
+        let Some(mut row) = row else { return true };
+        if let Some(predecessor) = row.row.optional_terms.as_ref().and_then(|terms| terms.after)
+            && row.match_number == TradeNumber(0)
+        {
+            if table.wait_for_predecessor(handle, predecessor) {
+                return true;
+            }
+            row = table.get_row_mut(handle).expect("the handle is current");
+        }
         let size = self.size + 1 + usize::from(row.row.optional_terms.is_some());
         // One request is split only where the protocol requires it.
         let limit =

@@ -9,6 +9,7 @@ use crate::{
 
 define_tagged_fields! {
     /// Both parties must submit equal values. See `journal/business-day.md`.
+    #[derive(Copy)]
     pub struct OptionalTerms {
         1 => pub settlement_date: Option<TradeDate>,
         2 => pub kind: TradeKind,

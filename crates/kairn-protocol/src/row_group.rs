@@ -167,7 +167,7 @@ fn encode_terms_row(
         encode_into(&version_change, bytes);
     }
     if let Some(terms) = optional_terms {
-        encode_into(&Terminated(terms.clone()), bytes);
+        encode_into(&Terminated(*terms), bytes);
     }
 }
 

@@ -79,11 +79,14 @@ fn optional_terms_stay_with_their_trade_in_the_backlog() {
         if let Event::CounterpartySubmitted(notice) = event
             && notice.number == numbers[3]
         {
-            notice.optional_terms = expected.clone();
+            notice.optional_terms = expected;
         }
     }
     let books = restart_books(&network);
-    assert_eq!([3, 4].map(|it| books.get_optional_terms(numbers[it])), [Some(expected), None]);
+    assert_eq!(
+        [3, 4].map(|it| books.find_pending(numbers[it]).unwrap().trade.optional_terms),
+        [Some(expected), None]
+    );
     assert_eq!(books.find_pending(numbers[3]).unwrap().trade.trade_id.as_str(), "TRADE-4");
 }
 

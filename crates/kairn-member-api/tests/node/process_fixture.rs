@@ -223,7 +223,7 @@ impl ProcessFixture {
             isin: ISIN.to_owned(),
             quantity: U64(1),
             amount: U64(amount),
-            hold: false,
+            ..TradeRequest::default()
         }
     }
 }

@@ -68,7 +68,8 @@ pub(super) async fn repeat_own_records(
     // A repeat would share the answer of a first copy that the outbox has not completed yet.
     context.wait_for_progress(|progress| trades.is_empty() || progress.cursor >= cursor).await;
     let new_trades = trades.iter().filter(|trade| !resubmitted.contains(&trade.number));
-    let to_record = |&BookedTrade { trade_date, trade_id, terms, .. }| NewRow {
+    let to_record = |&BookedTrade { trade_date, trade_id, terms, optional_terms, .. }| NewRow {
+        optional_terms: optional_terms.map(Box::new),
         ignores_conflict: true,
         ..NewTrade { trade_date, trade_id, terms }.into()
     };

@@ -26,17 +26,18 @@ pub(crate) async fn compare_rows_with_books(context: &Context) -> Result<(), Mem
     }
 }
 
-fn convert_trade(books: &Books, booked: BookedTrade) -> KnownTrade {
-    let BookedTrade { number, trade_date, trade_id, terms, is_own_submission } = booked;
+fn convert_trade(booked: BookedTrade) -> KnownTrade {
+    let BookedTrade { number, trade_date, trade_id, terms, optional_terms, is_own_submission } =
+        booked;
     let mut known = KnownTrade::new(number, NewTrade { trade_date, trade_id, terms });
-    known.optional_terms = books.get_optional_terms(number).map(Box::new);
+    known.optional_terms = optional_terms.map(Box::new);
     known.is_own_submission = is_own_submission;
     known
 }
 
 fn find_pending_trade(books: &Books, (date, trade_id): (TradeDate, TradeId)) -> Option<KnownTrade> {
     let pending = books.find_pending_by_key(date, trade_id.compute_key())?;
-    let mut known = convert_trade(books, pending.trade);
+    let mut known = convert_trade(pending.trade);
     known.awaits_match = books.awaits_own_record(&pending);
     Some(known)
 }
@@ -72,7 +73,7 @@ fn decide_expired_row(
     let is_pending = pending.is_some();
     let find_final_trade = || {
         let mut trades = books.list_late_trades(trade_id.compute_key()).into_iter();
-        Some(convert_trade(books, trades.find(|it| it.trade.trade_date == trade_date)?.trade))
+        Some(convert_trade(trades.find(|it| it.trade.trade_date == trade_date)?.trade))
     };
     let find_missing_item = |number, instruction| {
         let mut record = books.get_instruction_record(number);

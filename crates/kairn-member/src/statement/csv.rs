@@ -8,10 +8,11 @@ use std::{
 use serde::Serialize;
 
 use super::{Day, NameSource, ReadError};
-use crate::statement::views::{BalanceLine, PendingLine, TradeView};
+use crate::statement::views::{BalanceLine, PendingLine, TradeKindView, TradeView};
 
 const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
-                      trade_id,trade_date,side,quantity,amount,roll_reason\n";
+                      trade_id,trade_date,side,quantity,amount,roll_reason,\
+                      settlement_date,kind,after,after_trade_date,allows_partial\n";
 
 /// Amounts are unsigned and split into `debit` and `credit`, so that no field starts with a minus.
 #[derive(Default, Serialize)]
@@ -29,6 +30,11 @@ struct Row<'a> {
     quantity: Option<u64>,
     amount: Option<u64>,
     roll_reason: &'a str,
+    settlement_date: Option<&'a str>,
+    kind: Option<TradeKindView>,
+    after: Option<Cow<'a, str>>,
+    after_trade_date: Option<&'a str>,
+    allows_partial: Option<bool>,
 }
 
 /// A counterparty chooses trade ids. An apostrophe keeps a spreadsheet from evaluating one, and is
@@ -57,6 +63,11 @@ impl<'a> Row<'a> {
             side,
             quantity: Some(trade.quantity.0),
             amount: Some(trade.amount.0),
+            settlement_date: trade.settlement_date.as_deref(),
+            kind: Some(trade.kind).filter(|kind| !kind.is_dvp()),
+            after: trade.after.as_deref().map(escape_formula),
+            after_trade_date: trade.after_trade_date.as_deref(),
+            allows_partial: trade.allows_partial.then_some(true),
             ..Row::default()
         }
     }

@@ -28,15 +28,25 @@ use crate::statement::views::{
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub(super) struct SectionDigest {
     hasher: BlockHasher,
+    buffer: Vec<u8>,
     pub line_count: usize,
 }
 
+impl PartialEq for SectionDigest {
+    fn eq(&self, other: &Self) -> bool {
+        self.hasher == other.hasher
+    }
+}
+
 impl SectionDigest {
+    /// It hashes the line as JSON. The binary encoding has no field names, so with omitted fields it is ambiguous.
     pub fn add_line(&mut self, line: &impl Serialize) {
-        self.hasher.add_value(line);
+        self.buffer.clear();
+        serde_json::to_writer(&mut self.buffer, line).expect("a line has only string keys");
+        self.hasher.add_value(&serde_bytes::Bytes::new(&self.buffer));
         self.line_count += 1;
     }
 }

@@ -83,6 +83,7 @@ pub(super) fn replay_proof<'a>(
                 quantity: trade.quantity.0,
                 amount: trade.amount.0,
             },
+            optional_terms: None,
             is_own_submission: false,
         };
         let reason =

@@ -19,7 +19,7 @@ mod trades;
 mod verify;
 pub mod views;
 
-use kairn_protocol::{AssetId, MemberId, Statement};
+use kairn_protocol::{AssetId, MemberId, Statement, TradeKind};
 
 pub use self::{
     archive_reader::{ArchiveReader, ReadError},
@@ -60,6 +60,7 @@ pub fn describe_trade(
     booked: &BookedTrade,
 ) -> TradeView {
     let trade = booked.terms.to_trade(member, booked.number);
+    let optional = booked.optional_terms.unwrap_or_default();
     TradeView {
         trade_id: booked.trade_id.as_str().to_owned(),
         trade_date: booked.trade_date.to_string(),
@@ -67,8 +68,16 @@ pub fn describe_trade(
         batch_id: trade.number.batch_id().0,
         buyer: names.get_bic(trade.buyer),
         seller: names.get_bic(trade.seller),
-        isin: names.get_asset_name(trade.instrument),
+        isin: match optional.kind {
+            TradeKind::Payment => String::new(),
+            TradeKind::Dvp | TradeKind::Free => names.get_asset_name(trade.instrument),
+        },
         quantity: U64(trade.quantity),
         amount: U64(trade.amount),
+        settlement_date: optional.settlement_date.map(|date| date.to_string()),
+        kind: optional.kind.into(),
+        after: optional.after.map(|(_, trade_id)| trade_id.to_string()),
+        after_trade_date: optional.after.map(|(date, _)| date.to_string()),
+        allows_partial: optional.allows_partial,
     }
 }

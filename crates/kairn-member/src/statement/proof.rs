@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kairn_protocol::{
-    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeDate, TradeNumber,
-    decode_next, encode_into,
+    Certificate, CertifiedStatement, DecodeError, MemberId, OptionalTerms, RollReason,
+    TaggedFields, Terminated, TradeDate, TradeNumber, decode_next, encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ use crate::{
 };
 
 pub(super) const FORMAT_VERSION: u32 = 2;
+/// Precedes the optional terms of the next trade. No trade has the number 0, which has this encoding.
+const OPTIONAL_TERMS_MARKER: u8 = 0;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProofHeader {
@@ -67,15 +69,25 @@ pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes 
     /// With a 36-character id. Growth by doubling would take up to three times the memory.
     const TYPICAL_TRADE_BYTES: usize = 64;
     let mut bytes = Vec::with_capacity(trades.size_hint().0 * TYPICAL_TRADE_BYTES);
-    trades
-        .for_each(|it| encode_into(&(it.number, it.trade_date, it.trade_id, it.terms), &mut bytes));
+    for trade in trades {
+        if let Some(terms) = trade.optional_terms {
+            encode_into(&(OPTIONAL_TERMS_MARKER, Terminated(terms)), &mut bytes);
+        }
+        encode_into(&(trade.number, trade.trade_date, trade.trade_id, trade.terms), &mut bytes);
+    }
     bytes.into()
 }
 
 /// Decodes the first of the trades of [`encode_trades`], and advances `bytes` past it.
 pub(super) fn decode_trade(bytes: &mut &[u8]) -> Result<BookedTrade, DecodeError> {
+    let mut optional_terms = None;
+    if let Some(remainder) = bytes.strip_prefix(&[OPTIONAL_TERMS_MARKER]) {
+        *bytes = remainder;
+        let Terminated::<OptionalTerms>(terms) = decode_next(bytes)?;
+        optional_terms = Some(terms).filter(|terms| !terms.is_empty());
+    }
     let (number, trade_date, trade_id, terms) = decode_next(bytes)?;
-    Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false })
+    Ok(BookedTrade { optional_terms, ..BookedTrade::new(number, (trade_date, trade_id), terms) })
 }
 
 /// Returns whether the batches between `previous` and `next` are a whole series of `date`, after which

@@ -1,6 +1,6 @@
 //! The JSON form of a daily statement. The API's other bodies share its parts.
 
-use kairn_protocol::RollReason;
+use kairn_protocol::{RollReason, TradeKind};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,12 +24,43 @@ macro_rules! define_keywords {
 }
 
 define_keywords! {
+    /// `dvp`: securities against cash. `free`: the seller delivers securities, without cash.
+    /// `payment`: the buyer pays cash, without securities.
+    #[derive(Default)]
+    TradeKindView { #[default] Dvp, Free, Payment }
     TradeState { Pending, Settled, Cancelled }
     /// `other_dates`: the net change by batches between those of this date, which closed on others.
     MovementKind { Deposit, Withdrawal, Transfer, OtherDates }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+impl TradeKindView {
+    pub fn is_dvp(&self) -> bool {
+        *self == Self::Dvp
+    }
+}
+
+impl From<TradeKind> for TradeKindView {
+    fn from(kind: TradeKind) -> Self {
+        match kind {
+            TradeKind::Dvp => Self::Dvp,
+            TradeKind::Free => Self::Free,
+            TradeKind::Payment => Self::Payment,
+        }
+    }
+}
+
+impl From<TradeKindView> for TradeKind {
+    fn from(kind: TradeKindView) -> Self {
+        match kind {
+            TradeKindView::Dvp => Self::Dvp,
+            TradeKindView::Free => Self::Free,
+            TradeKindView::Payment => Self::Payment,
+        }
+    }
+}
+
+/// An optional term with its default value is omitted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TradeView {
     pub trade_id: String,
@@ -39,9 +70,21 @@ pub struct TradeView {
     pub batch_id: u64,
     pub buyer: String,
     pub seller: String,
+    /// It is empty for a payment.
     pub isin: String,
     pub quantity: U64,
     pub amount: U64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_date: Option<String>,
+    #[serde(default, skip_serializing_if = "TradeKindView::is_dvp")]
+    pub kind: TradeKindView,
+    /// The id of the trade that must settle first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_trade_date: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

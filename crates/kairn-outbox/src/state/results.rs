@@ -247,6 +247,9 @@ impl OutboxState {
         if self.rows.get_row(handle).is_none() {
             return;
         }
+        for successor in self.rows.take_successors(handle).into_iter().rev() {
+            self.scheduler.push_older_row(successor, now);
+        }
         let (row, (first, repeats), successor) = self.rows.remove_row(handle);
         if let Some(handle) = successor {
             self.scheduler.push_older_row(handle, now);

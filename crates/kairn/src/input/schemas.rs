@@ -19,6 +19,11 @@ pub const SUBMIT: Schema = Schema {
         Column::optional("trade_date", SelfChecking),
         Column::optional("holds_conflicts", Text),
         Column::optional("hold", Text),
+        Column::optional("settlement_date", SelfChecking),
+        Column::optional("kind", Text),
+        Column::optional("after", Text),
+        Column::optional("after_trade_date", SelfChecking),
+        Column::optional("allows_partial", Text),
     ],
     ..Schema::DEFAULT
 };
@@ -37,6 +42,11 @@ pub const HOLD: Schema = Schema {
         Column::informative("amount", Amount),
         Column::informative("holds_conflicts", Text),
         Column::informative("hold", Text),
+        Column::informative("settlement_date", SelfChecking),
+        Column::informative("kind", Text),
+        Column::informative("after", Text),
+        Column::informative("after_trade_date", SelfChecking),
+        Column::informative("allows_partial", Text),
     ],
     // Any title is a valid id. This finds the usual ids, and the command looks up the others.
     is_data_row: |texts| {

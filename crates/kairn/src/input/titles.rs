@@ -136,6 +136,7 @@ pub(super) struct Titles {
     claims: Vec<(u64, Item, Claim)>,
     pub control_totals: Vec<ControlTotal>,
     today: TradeDate,
+    settlement_date_column: Option<usize>,
 }
 
 /// What titles are compared with.
@@ -150,8 +151,12 @@ pub(super) struct TitleContext<'a> {
 impl Titles {
     /// Returns an error for each title that refuses the file whatever its rows are.
     pub fn parse(rows: &[TitleRow], context: &TitleContext) -> Result<Self, Vec<InputError>> {
-        let mut titles =
-            Self { claims: Vec::new(), control_totals: Vec::new(), today: context.today };
+        let mut titles = Self {
+            claims: Vec::new(),
+            control_totals: Vec::new(),
+            today: context.today,
+            settlement_date_column: context.schema.find_column("settlement_date"),
+        };
         let mut errors = Vec::new();
         for TitleRow { line, fields, .. } in rows {
             let build_error = |cause| InputError::new(context.file_name, Some(*line), cause);
@@ -190,6 +195,10 @@ impl Titles {
         self.claims.iter().any(|(.., claim)| !matches!(claim, Claim::Column(_)))
     }
 
+    fn find_settlement_date(&self, row: Row) -> Option<TradeDate> {
+        parse_trade_date(row.get_text(self.settlement_date_column?).ok()?).ok()
+    }
+
     /// `date` is the row's trade date, if it has one. `is_date_stated` is false if that is only a default.
     pub fn check_row(
         &self,
@@ -207,9 +216,12 @@ impl Titles {
                 (Claim::TradeDate(stated), Some(date)) if *stated != date => {
                     format!("differs from the row's trade date {date}")
                 }
-                (Claim::Date(earliest, _), _) if Some(*earliest) > date.max(Some(self.today)) => {
+                (Claim::Date(earliest, _), _)
+                    if Some(*earliest)
+                        > date.max(Some(self.today)).max(self.find_settlement_date(row)) =>
+                {
                     format!(
-                        "has a date after today ({} UTC), but the row would apply now",
+                        "has a date after today ({} UTC), but the row would apply earlier",
                         self.today
                     )
                 }
@@ -243,9 +255,12 @@ fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String
                     .map_err(|_| item.describe_refusal("has no date in the form YYYY-MM-DD"))?;
                 return Ok(vec![Claim::TradeDate(date)]);
             }
-            Some(column) => return Ok(vec![Claim::Column(column)]),
+            // A row without the column is due at once, so that title is checked as any other date.
+            Some(column) if schema.columns[column].name != "settlement_date" => {
+                return Ok(vec![Claim::Column(column)]);
+            }
             None if rule.is_some() => return Ok(Vec::new()),
-            None => {}
+            _ => {}
         }
     } else if let Some(allowed_titles) = &mapping.titles {
         let caption = normalize_name(&item.value);

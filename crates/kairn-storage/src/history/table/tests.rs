@@ -140,7 +140,7 @@ async fn trades_with_more_distinct_optional_terms_than_a_key_can_name_are_stored
         let optional_terms =
             OptionalTerms { settlement_date: Some(trade_date), ..Default::default() };
         let row = Row::Terms(TermsRow {
-            optional_terms: Some(Box::new(optional_terms.clone())),
+            optional_terms: Some(Box::new(optional_terms)),
             ..TermsRow::new(trade_id, terms, RequestVersion(1))
         });
         let group = Command::SubmitRows(RowGroup::pack(trade_date, 0, [row].iter()));

@@ -8,11 +8,12 @@ use std::{
 
 use kairn_member_api::{
     ApiClient, ApiClientError,
-    types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest, TradeView},
+    types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest},
 };
 use kairn_protocol::{TradeDate, TradeId, normalize_bic, parse_bic, parse_isin, parse_trade_date};
 use kairn_table::{InputError, Row};
 
+use super::optional_columns::OptionalColumns;
 use crate::input::{
     FileArgs, InputFile, Record, Totals, is_total_label,
     schemas::{CANCEL, HOLD, RELEASE},
@@ -28,6 +29,8 @@ const QUANTITY: usize = HOLD.get_index("quantity");
 const AMOUNT: usize = HOLD.get_index("amount");
 /// The columns that only the pending trade can confirm.
 const TERM_COLUMNS: [usize; 6] = [BUYER, SELLER, COUNTERPARTY, ISIN, QUANTITY, AMOUNT];
+
+const OPTIONAL_COLUMNS: OptionalColumns = OptionalColumns::new(&HOLD);
 
 const PAGE_TRADES: usize = 50_000;
 const NO_SINGLE_TRADE: &str = "the member has no such pending trade, or one on several dates";
@@ -79,7 +82,10 @@ pub async fn read_instruction_file(
     let (file, node) = (InputFile::load(path, schema, args)?, client.get_status().await?);
     let (trade_ids, has_undated_row) = check_skipped_rows(client, &file).await?;
     let table = file.open_table()?;
-    let has_terms = TERM_COLUMNS.iter().any(|column| table.has_column(*column))
+    let has_terms = TERM_COLUMNS
+        .into_iter()
+        .chain(OPTIONAL_COLUMNS.list_indexes())
+        .any(|it| table.has_column(it))
         || (has_undated_row && default_date.is_none() && file.has_title_dates(&node.currency)?);
     let pending =
         if has_terms { fetch_unsettled_trades(client, &trade_ids).await? } else { HashMap::new() };
@@ -111,6 +117,7 @@ fn check_terms(
     trade: Option<&TradeRequest>,
     own_bic: &str,
 ) -> Result<Totals, InputError> {
+    OPTIONAL_COLUMNS.compare_fields(row, trade)?;
     let (mut amount, mut quantity) = (0, 0);
     for column in TERM_COLUMNS {
         if row.get_text(column)?.is_empty() {
@@ -227,19 +234,7 @@ async fn fetch_pending_trades(
         let page = client.list_pending(after, PAGE_TRADES).await?;
         let views = page.trades.into_iter().map(|pending| pending.trade);
         for trade in views.filter(|trade| trade_ids.contains(&trade.trade_id)) {
-            let TradeView { trade_id, trade_date, buyer, seller, isin, quantity, amount, .. } =
-                trade;
-            let same_id_trades = trades.entry(trade_id.clone()).or_default();
-            same_id_trades.push(TradeRequest {
-                trade_id,
-                trade_date,
-                buyer,
-                seller,
-                isin,
-                quantity,
-                amount,
-                hold: false,
-            });
+            trades.entry(trade.trade_id.clone()).or_default().push(trade.into());
         }
         match page.next {
             Some(next) => after = Some(next.0),

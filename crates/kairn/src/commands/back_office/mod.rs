@@ -7,6 +7,7 @@ mod funding;
 mod instruction_file;
 mod instructions;
 mod node_args;
+mod optional_columns;
 mod reports;
 mod standby;
 mod statement;

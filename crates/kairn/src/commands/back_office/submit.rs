@@ -4,15 +4,17 @@ use std::{hash::Hash, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use compact_str::{CompactString, ToCompactString};
+use kairn_member::compute_link_depths;
 use kairn_member_api::{
     ApiClient, ApiClientError,
-    types::{SubmissionStatus, TradeResult, U64},
+    types::{SubmissionStatus, TradeKindView, TradeResult, U64},
 };
 use kairn_protocol::{TradeDate, TradeId, parse_bic, parse_isin, parse_trade_date, parse_trade_id};
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
 use super::{
+    optional_columns::{OptionalColumns, OptionalFields, parse_flag},
     reports::print_outages,
     submit_messages::{MessageArgs, submit_messages},
 };
@@ -36,12 +38,13 @@ const AMOUNT: usize = SUBMIT.get_index("amount");
 const TRADE_DATE: usize = SUBMIT.get_index("trade_date");
 const HOLD: usize = SUBMIT.get_index("hold");
 const HOLDS_CONFLICTS: usize = SUBMIT.get_index("holds_conflicts");
+const OPTIONAL_COLUMNS: OptionalColumns = OptionalColumns::new(&SUBMIT);
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
     /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date.
-    /// An optional column hold, true or false, holds the trade. That of `kairn queued` also has
-    /// holds_conflicts. With --format, one or more files of messages
+    /// Optional columns: settlement_date; kind (dvp, free or payment); after and after_trade_date;
+    /// allows_partial and hold (true or false). That of `kairn queued` also has holds_conflicts. With --format, one or more files of messages
     #[arg(id = "file", value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -99,7 +102,11 @@ pub async fn submit_trades(
     };
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
     let parse_row = move |row: Row| parse_trade(row, default_date.as_ref());
-    let Records { rows: trades, lines, totals } = file.read_records(&currency, parse_row)?;
+    let Records { rows: mut trades, lines, totals } = file.read_records(&currency, parse_row)?;
+    let file_indexes = sort_by_links(&mut trades).map_err(|index| {
+        let cause = "after leads to a cycle; the file was refused, and nothing was sent";
+        InputError::new(path.display(), Some(lines[index]), cause)
+    })?;
     let get_flag =
         |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
     let mut results = Vec::new();
@@ -108,6 +115,11 @@ pub async fn submit_trades(
         results.append(
             &mut request.await.context("not every row was answered; submit the file again")?,
         );
+    }
+    if let Some(indexes) = file_indexes {
+        let mut indexed = Vec::from_iter(indexes.into_iter().zip(results));
+        indexed.sort_by_key(|(index, _)| *index);
+        results = indexed.into_iter().map(|(_, result)| result).collect();
     }
 
     let mut report = SubmissionReport { totals, ..SubmissionReport::default() };
@@ -131,7 +143,27 @@ pub async fn submit_trades(
     Ok(())
 }
 
-/// It has the JSON form of a `TradeRequest`, and no field of a valid row allocates.
+/// Puts each predecessor before its successors, because a long file takes several requests. Returns each row's
+/// former index if the order changed, or as the error the index of a row that leads to a cycle.
+fn sort_by_links(trades: &mut Vec<TradeRow>) -> Result<Option<Vec<usize>>, usize> {
+    let links = trades.iter().map(|trade| {
+        let after = trade.optional_fields.as_ref().and_then(|fields| {
+            Some((fields.after_date.unwrap_or(trade.trade_date), fields.after.as_ref()?.as_bytes()))
+        });
+        ((trade.trade_date, trade.trade_id.as_bytes()), after)
+    });
+    let Some(depths) = compute_link_depths(links) else { return Ok(None) };
+    if let Some(index) = depths.iter().position(Option::is_none) {
+        return Err(index);
+    }
+    let mut indexed = Vec::from_iter(std::mem::take(trades).into_iter().enumerate());
+    indexed.sort_by_cached_key(|(index, _)| depths[*index]);
+    let indexes;
+    (indexes, *trades) = indexed.into_iter().unzip();
+    Ok(Some(indexes))
+}
+
+/// It has the JSON form of a `TradeRequest`, and no field of a plain row allocates.
 #[derive(Serialize)]
 struct TradeRow {
     #[serde(serialize_with = "serialize_trade_id")]
@@ -145,6 +177,8 @@ struct TradeRow {
     amount: U64,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     hold: bool,
+    #[serde(flatten)]
+    optional_fields: Option<Box<OptionalFields>>,
     #[serde(skip)]
     trade_date: TradeDate,
     #[serde(skip)]
@@ -185,23 +219,35 @@ fn parse_trade(
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     // The BIC is sent as written, because rules 1 to 3 could admit its two forms as two members.
     let read_bic = |column| row.parse_field(column, |text| parse_bic(text).map(|_| text.into()));
-    let read_flag = |column, name| match row.get_text(column)? {
-        "" => Ok(None),
-        text => match text.to_ascii_lowercase().parse() {
-            Ok(flag) => Ok(Some(flag)),
-            Err(_) => Err(row.build_error(format!("{name} {text:?} is not true or false"))),
-        },
+    let optional_fields = OPTIONAL_COLUMNS.parse_fields(row, Some(trade_date))?;
+    let check_absent = |column, predicate| match row.get_text(column)? {
+        "" | "0" => Ok(0),
+        _ => Err(row.build_field_error(column, predicate)),
+    };
+    let kind = optional_fields.as_ref().map_or(TradeKindView::Dvp, |fields| fields.kind);
+    let (buyer, seller) = (read_bic(BUYER)?, read_bic(SELLER)?);
+    let (isin, quantity) = match kind {
+        TradeKindView::Payment => {
+            check_absent(ISIN, "must be empty for a payment")?;
+            ("", check_absent(QUANTITY, "must be empty or 0 for a payment")?)
+        }
+        _ => (row.parse_field(ISIN, parse_isin)?, row.parse_quantity(QUANTITY)?),
+    };
+    let amount = match kind {
+        TradeKindView::Free => check_absent(AMOUNT, "must be empty or 0 for a free delivery")?,
+        _ => row.parse_amount(AMOUNT)?,
     };
     Ok(TradeRow {
-        holds_conflicts: read_flag(HOLDS_CONFLICTS, "holds_conflicts")?,
-        hold: read_flag(HOLD, "hold")? == Some(true),
+        holds_conflicts: parse_flag(row, HOLDS_CONFLICTS)?,
+        hold: parse_flag(row, HOLD)? == Some(true),
         trade_id,
         date_text,
-        buyer: read_bic(BUYER)?,
-        seller: read_bic(SELLER)?,
-        isin: row.parse_field(ISIN, parse_isin)?.into(),
-        quantity: U64(row.parse_quantity(QUANTITY)?),
-        amount: U64(row.parse_amount(AMOUNT)?),
+        buyer,
+        seller,
+        isin: isin.into(),
+        quantity: U64(quantity),
+        amount: U64(amount),
+        optional_fields,
         trade_date,
     })
 }
