@@ -60,6 +60,11 @@ impl Books {
         calls.collect()
     }
 
+    /// Returns a batch after which no frozen one can settle a trade of the member, or waits for its answer.
+    pub fn last_called_batch(&self) -> BatchId {
+        self.last_called_batch
+    }
+
     pub(crate) fn freeze_batch(
         &mut self,
         freeze_index: LogIndex,
@@ -89,6 +94,14 @@ impl Books {
         let account = self.frozen.is_empty().then(|| Arc::new(self.account.clone()));
         let call_digest = call.compute_digest(self.checkpoint.member);
         let waiting = self.prepare_waiting_net(&call, call_digest, account.as_ref());
+        if total.trade_count > 0
+            || call.worst_case_cash > 0
+            || call.carried.as_ref().is_some_and(|it| it.totals.trade_count > 0)
+            || waiting.is_some()
+            || self.frozen.front().is_some_and(|it| it.call.batch_id <= self.last_called_batch)
+        {
+            self.last_called_batch = self.last_called_batch.max(batch_id);
+        }
         self.frozen.push_back(FrozenBatch {
             period: std::mem::take(&mut self.collecting),
             accepted_positions: accepted.positions,

@@ -129,6 +129,8 @@ pub struct Books {
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
     frozen: VecDeque<FrozenBatch>,
+    /// See [`Self::last_called_batch`].
+    last_called_batch: BatchId,
     collecting_batch: BatchId,
     collecting: Period,
     /// The checkpoint's account with the changes of the tail.
@@ -245,6 +247,10 @@ impl Books {
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),
+            // These may have frozen beside a batch whose trades the checkpoint has settled.
+            last_called_batch: BatchId(
+                checkpoint.settled_batch.0 + kairn_protocol::limits::MAX_BATCHES_IN_FLIGHT,
+            ),
             collecting_batch: checkpoint.settled_batch.next(),
             collecting: Period::default(),
             account: checkpoint.account.clone(),

@@ -29,7 +29,7 @@ pub struct Funder {
     rule: Option<FundingRule>,
     /// The answers to unsettled batches, which the stream may not show yet.
     answers: BTreeMap<BatchId, Answer>,
-    /// A missed call up to this batch needs no `ReportReady`: it was sent, or the node declined.
+    /// A missed call up to this batch needs no `ReportReady`: it was sent, or the node answered or declined.
     reported_batch: BatchId,
 }
 
@@ -61,7 +61,9 @@ impl Funder {
 
     async fn answer_calls(&mut self) -> Result<(), MemberError> {
         let books = self.context.books.read().await;
-        let (calls, missed_batch) = (books.list_calls(), books.missed_batch());
+        let (calls, last_called_batch) = (books.list_calls(), books.last_called_batch());
+        // The ledger counts a member as absent only if it misses a call that has its trades.
+        let missed_batch = books.missed_batch().map(|batch_id| batch_id.min(last_called_batch));
         let paid: Vec<_> =
             calls.iter().map(|state| books.get_daily_cash_paid(state.date)).collect();
         self.answers.retain(|batch_id, _| *batch_id > books.settled_batch());
@@ -75,7 +77,8 @@ impl Funder {
                 (it.call_digest, it.switch_sequence, it.epoch)
                     == (state.call_digest, switch_sequence, epoch)
             });
-            if !state.is_open || state.authorised_cash.is_some() || is_answered {
+            let is_due = state.is_open && batch_id <= last_called_batch;
+            if !is_due || state.authorised_cash.is_some() || is_answered {
                 continue;
             }
             let others = (calls.iter())
@@ -151,6 +154,9 @@ impl Funder {
         let command = Command::AuthoriseBatch(authorisation);
         let has_applied =
             self.context.send_versioned_command(command, None, RequestVersion(0)).await?;
+        if has_applied {
+            self.reported_batch = self.reported_batch.max(batch_id);
+        }
         self.context.metrics.authorised_batches.inc_by(has_applied.into());
         Ok(())
     }

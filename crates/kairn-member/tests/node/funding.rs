@@ -116,3 +116,25 @@ async fn daily_limit_holds_while_the_clocks_of_the_replicas_are_a_year_ahead() {
     tokio::time::sleep(BATCH_INTERVAL * 7 / 2).await;
     assert_buyer_books(&buyer, 30, 7).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_without_an_eligible_trade_sends_no_command_and_then_funds_the_next_one() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let held = create_trades(SELLER, 0..1)
+        .into_iter()
+        .map(|trade| kairn_member::NewRow { is_held: true, ..trade.into() });
+    seller.submit_rows(held.collect()).await.unwrap().wait_for_acks().await.unwrap();
+    for index in 1..3 {
+        wait_for_batches(&buyer, 5).await;
+        let get_sequence = async || buyer.client().get_identity().await.unwrap().next_sequence;
+        let sequence = get_sequence().await;
+        wait_for_batches(&buyer, 5).await;
+        assert_eq!(get_sequence().await, sequence);
+        let TradeAck::Accepted(number) = submit_trades(&seller, index..index + 1).await[0] else {
+            panic!("the trade was not accepted")
+        };
+        await_bounded(buyer.wait_for_batch(number.batch_id())).await.unwrap();
+        assert_buyer_books(&buyer, 10 * index, 1).await;
+    }
+}
