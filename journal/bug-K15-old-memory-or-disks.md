@@ -20,5 +20,10 @@ P and Q have the same memory, disks and messages in both. These were considered,
 - **A generation id from the hypervisor.** It differs between the two, but only some platforms have one, a checkpoint of a container has none, and its notification races with the first vote.
 - **Committing only on every replica.** One slow replica would stop settlement.
 
-**Tests.** `test_trade_survives_old_disks_of_all_replicas` in `tests/known_issues`, and `replica_resumed_from_a_memory_image_does_not_vote_for_a_stale_log`, are expected to fail.
+**Fixed part: the counterparty.** It had received the trade, refused the next statement, read its stream again without the trade, and stayed ready. A trade that one wrong replica invents looks the same,
+and must not stop a member. So after a refused page the node reads the unconfirmed part of its stream again from the replica that had sent it (`received_trades.rs`). It stops if that replica no longer sends a trade, and the ledger lacks it.
+It remembers only the last trade of each page, because a loss takes a suffix of the log. Confirming each page at a second replica was rejected: it doubles the reads of every member.
+A counterparty that restarts, or whose replica does not answer, has no such evidence, and continues.
+
+**Tests.** `counterparty_stops_when_old_disks_have_lost_a_trade_that_it_received` and `trade_that_only_a_wrong_replica_sends_does_not_stop_the_node` cover that part. `test_trade_survives_old_disks_of_all_replicas` in `tests/known_issues`, and `replica_resumed_from_a_memory_image_does_not_vote_for_a_stale_log`, are expected to fail.
 The second gives a restarted replica the state of Rejoin that its image had.

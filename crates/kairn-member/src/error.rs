@@ -99,6 +99,8 @@ pub enum Rollback {
     LogIndex { held: LogIndex, last: LogIndex },
     #[error("the acknowledged command with sequence {0} is not in the log")]
     Acknowledgement(u64),
+    #[error("the counterparty's trade {0:?}, which the member has received, is not in the log")]
+    ReceivedTrade(String),
 }
 
 impl From<Rollback> for MemberError {

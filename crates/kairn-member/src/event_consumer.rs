@@ -18,6 +18,7 @@ use crate::{
     liveness::record_probes,
     outbox::adopt_expired_rows,
     rebuild::Rebuilder,
+    received_trades::ReceivedTrades,
 };
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
@@ -40,6 +41,7 @@ pub(crate) async fn consume_events(
     let mut rebuilder = Rebuilder::new(context, genesis);
     let (mut overdue_call, mut watched_batch) = (std::pin::pin!(Fuse::terminated()), None);
     let mut newest_call = None;
+    let mut received_trades = ReceivedTrades::default();
     loop {
         let progress = *context.progress.borrow();
         stream.allow_gateways(progress.is_current());
@@ -64,7 +66,7 @@ pub(crate) async fn consume_events(
                 continue;
             }
         };
-        let replica = page.replica;
+        let (replica, page_cursors) = (page.replica, (progress.cursor, page.through_index));
         stream_bytes += page.frames.len() as u64;
         let AppliedPage { result, update, progress, checkpoint, last_call } =
             apply_page(context, page).await;
@@ -83,6 +85,7 @@ pub(crate) async fn consume_events(
             let _ = verifications.try_send((batch_id, Instant::now()));
         }
         let Progress { cursor, settled_batch, .. } = progress;
+        received_trades.record_page(replica, page_cursors, &notices, settled_batch);
         let notices = notices.into_iter().map(KnownTrade::from).collect();
         context.outbox.update(|outbox| {
             let now = Instant::now();
@@ -121,7 +124,7 @@ pub(crate) async fn consume_events(
                 if !rebuilder.rebuild_books().await? {
                     return Err(Rollback::Acknowledgement(sequence).into());
                 }
-                stream = subscribe();
+                (stream, received_trades) = (subscribe(), ReceivedTrades::default());
             }
             archive.add_batches((days, statements), checkpoint, std::mem::take(&mut stream_bytes));
         }
@@ -140,6 +143,8 @@ pub(crate) async fn consume_events(
             failed_replicas.insert(replica);
         }
         find_current_index(context).await?;
+        let end_index = context.identity.lock().log_index;
+        received_trades.check_survival(&context.client, context.member, end_index).await?;
         let replicas = context.client.list_replicas();
         let failed_count = replicas.iter().filter(|it| failed_replicas.contains(&it.id)).count();
         // A majority is right, so the checkpoint is wrong. Before the first statement there is none,

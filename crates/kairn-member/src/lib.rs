@@ -33,6 +33,7 @@ mod metrics;
 mod node;
 pub mod outbox;
 mod rebuild;
+mod received_trades;
 mod remote_checkpoint;
 pub mod role;
 pub mod statement;

@@ -269,6 +269,50 @@ async fn stops_when_the_cluster_has_lost_an_acknowledged_trade() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn counterparty_stops_when_old_disks_have_lost_a_trade_that_it_received() {
+    for is_lost in [false, true] {
+        let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
+        let mut fixture = Fixture::start(5, parameters).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        wait_for_batches(&buyer, 1).await;
+        submit_trades(&seller, 0..1).await;
+        sleep(BATCH_INTERVAL).await;
+        let earlier_backup = back_up_cluster(&fixture);
+        submit_trades(&seller, 1..2).await;
+        sleep(BATCH_INTERVAL).await;
+        assert_buyer_books(&buyer, 0, 2).await;
+        let backup = if is_lost { earlier_backup } else { back_up_cluster(&fixture) };
+        restore_cluster(&mut fixture, backup);
+        if is_lost {
+            let error = await_bounded(buyer.wait_for_failure()).await;
+            let expected = Rollback::ReceivedTrade("TRADE-1".to_owned());
+            assert!(matches!(&error, MemberError::RolledBack(it) if *it == expected), "{error}");
+        } else {
+            wait_for_batches(&buyer, 2).await;
+            assert_buyer_books(&buyer, 20, 0).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trade_that_only_a_wrong_replica_sends_does_not_stop_the_node() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let seller = fixture.start_node(SELLER).await;
+    falsify_streams(&mut fixture, BUYER, 1, |mut event| {
+        if let Event::CounterpartySubmitted(notice) = &mut event {
+            notice.trade_id = TradeId::new(b"INVENTED").unwrap();
+        }
+        Some(event)
+    });
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    submit_trades(&seller, 0..1).await;
+    wait_for_batches(&buyer, 4).await;
+    assert_buyer_books(&buyer, 10, 0).await;
+    assert_eq!(buyer.context().metrics.refused_pages.get(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterparty() {
     let mut fixture = start_with_one_batch().await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
