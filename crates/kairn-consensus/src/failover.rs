@@ -4,7 +4,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use kairn_coordinator::rejoin::Ballot;
-use kairn_protocol::ReplicaId;
+use kairn_protocol::{LogIndex, ReplicaId};
 use openraft::{ServerState, errors::Fatal, raft::TransferLeaderRequest};
 use tokio::{
     sync::watch,
@@ -168,7 +168,7 @@ fn iter_active_voters(metrics: &Metrics) -> impl Iterator<Item = u64> {
     (&membership.collect_voters() - &membership.list_inactive_voters()).into_iter().map(|id| id.0)
 }
 
-fn is_lagging(node: &Node, replica: ReplicaId) -> bool {
+pub(crate) fn is_lagging(node: &Node, replica: ReplicaId) -> bool {
     node.lagging_replicas.lock().contains(&replica)
 }
 
@@ -190,6 +190,16 @@ pub(crate) async fn hand_over_if_disk_is_slow(node: &Node, raft: &Raft) -> Resul
     }
 }
 
+/// Returns the responsive followers that may lead, each with the last index that it has stored.
+pub(crate) fn iter_successors(
+    node: &Node,
+    metrics: &Metrics,
+) -> impl Iterator<Item = (ReplicaId, Option<LogIndex>)> {
+    let max_age = Duration::from_millis(node.config.tuning.election_timeout_ms / 2);
+    iter_responsive_followers(metrics, max_age)
+        .filter(|(id, _)| iter_active_voters(metrics).any(|voter| voter == id.0))
+}
+
 /// Starts a transfer to the responsive voter with the longest log, preferring one that does not lag.
 pub(crate) async fn transfer_leadership(node: &Node) -> Result<(), ConsensusError> {
     let raft = node.get_rejoined_raft()?;
@@ -197,9 +207,7 @@ pub(crate) async fn transfer_leadership(node: &Node) -> Result<(), ConsensusErro
     if metrics.state != ServerState::Leader {
         return Err(ConsensusError::NotLeader { leader: metrics.current_leader.map(ReplicaId) });
     }
-    let max_age = Duration::from_millis(node.config.tuning.election_timeout_ms / 2);
-    let (target, _) = iter_responsive_followers(&metrics, max_age)
-        .filter(|(id, _)| iter_active_voters(&metrics).any(|voter| voter == id.0))
+    let (target, _) = iter_successors(node, &metrics)
         // Ties go to the next id in cyclic order, so that repeated transfers visit every voter.
         .max_by_key(|&(id, matched_index)| {
             (!is_lagging(node, id), matched_index, metrics.id.wrapping_sub(id.0))

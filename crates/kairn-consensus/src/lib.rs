@@ -12,6 +12,7 @@
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
 //! - Timeouts grow with the delays, round trips and write times that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over, and so does one that makes no progress.
+//! - So does one that is much farther from a majority than another replica.
 //! - Each replica knows the time by a majority's clocks.
 //! - The leader knows how far each owner has applied the log.
 //!
@@ -25,6 +26,7 @@ mod codec;
 mod config;
 mod delivery;
 mod detector;
+mod distances;
 mod entry;
 mod error;
 mod failover;
@@ -40,6 +42,7 @@ mod membership;
 mod network;
 mod node;
 mod output;
+mod placement;
 mod poll;
 mod presence;
 mod proposals;

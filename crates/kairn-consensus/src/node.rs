@@ -21,6 +21,7 @@ use crate::{
     config::ConsensusConfig,
     delivery::{Delivery, StateMachine},
     detector::FailureDetector,
+    distances::Distances,
     error::{ConsensusError, FatalError},
     incarnation::Incarnation,
     learner_check::LearnerCheck,
@@ -58,6 +59,7 @@ pub(crate) struct Node {
     pub campaign_limit: Arc<CampaignLimit>,
     pub granted_pre_vote: GrantedPreVote,
     pub presence: Presence,
+    pub distances: Distances,
     /// Held while a change of the membership is planned and committed.
     pub membership_lock: tokio::sync::Mutex<()>,
     pub reports: Arc<Reports>,

@@ -54,6 +54,12 @@ pub(crate) fn build_report(node: &Node) -> Report {
     }
 }
 
+/// Returns the latency that this replica would give as leader, if it reaches a quorum.
+pub(crate) fn estimate_leader_latency(node: &Node) -> Option<Duration> {
+    let (other_voters, needed_count) = node.transport.round_trips.get_voters();
+    node.distances.estimate_leader_latency(&other_voters, needed_count)
+}
+
 pub(crate) fn answer_poll(
     node: &Node,
     caller: ReplicaId,
@@ -67,7 +73,11 @@ pub(crate) fn answer_poll(
     let report = build_report(node);
     let supporting =
         node.presence.list_by_support(true).into_iter().chain([node.config.replica_id]);
+    let is_candidate =
+        node.status.borrow().role == Role::Follower && !node.distances.has_led_recently();
+    let leader_latency = estimate_leader_latency(node).filter(|_| is_candidate);
     Ok(PollReply {
+        leader_latency_us: leader_latency.and_then(|it| it.as_micros().try_into().ok()),
         report: encode(&report).into(),
         learners: report.learners.iter().map(|id| id.0).collect(),
         is_lost_majority_allowed: report.is_lost_majority_allowed,
@@ -93,7 +103,9 @@ pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Repo
     let start = Instant::now();
     let result = node.transport.call_and_measure(peer, send_request).await;
     node.clock.record_poll(peer, start, result.as_ref().ok().and_then(|reply| reply.time_ms));
-    let reply = result?;
+    let reply = result.inspect_err(|_| node.distances.record_failure(peer))?;
+    let leader_latency = reply.leader_latency_us.map(Duration::from_micros);
+    node.distances.record_answer(peer, start.elapsed(), leader_latency);
     let write_duration = Duration::from_millis(reply.write_duration_ms.into());
     node.transport.round_trips.record_write_duration(peer, write_duration);
     node.presence.record_reply(peer, &reply);

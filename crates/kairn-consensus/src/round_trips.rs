@@ -49,6 +49,12 @@ impl RoundTrips {
         (state.other_voters, state.needed_count) = (other_voters, needed_count);
     }
 
+    /// Returns the arguments of the last [`Self::set_voters`].
+    pub fn get_voters(&self) -> (BTreeSet<ReplicaId>, usize) {
+        let state = self.0.lock();
+        (state.other_voters.clone(), state.needed_count)
+    }
+
     /// Takes the `duration` of a call that waits for no disk, or `None` if it failed.
     pub fn record_call(&self, peer: ReplicaId, duration: Option<Duration>) {
         self.update_peer(peer, |peer| {
