@@ -21,7 +21,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica sends a page every second, but a busy one serves many streams.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The other streams saturate the network, which then drops some packets of a new connection.
+/// The other streams saturate the network, which can then break a connection.
 const MAX_SUBSCRIBE_ATTEMPTS: u32 = 5;
 /// The reads that one replica has in flight after the load.
 const MAX_CONCURRENT_READS: usize = 8;
@@ -152,22 +152,16 @@ impl ReplicaMonitor {
         mut consume_page: impl FnMut(Bytes),
     ) -> Result<()> {
         let (start, mut cursor) = (Instant::now(), 0);
-        let read_pages = async {
-            let mut attempt_count = 0;
-            let mut pages = loop {
-                let mut client = kairn_api::create_settlement_client(self.create_channel(replica)?);
-                let request = SubscribeRequest { stream: stream.0, ..Default::default() };
-                attempt_count += 1;
-                match timeout(PAGE_TIMEOUT, client.subscribe(request)).await? {
-                    Err(_) if attempt_count < MAX_SUBSCRIBE_ATTEMPTS => sleep(RETRY_INTERVAL).await,
-                    result => break result?.into_inner(),
-                }
-            };
-            while cursor < through_index {
+        let mut read_pages = async |cursor: &mut LogIndex| {
+            let mut client = kairn_api::create_settlement_client(self.create_channel(replica)?);
+            let request =
+                SubscribeRequest { stream: stream.0, after_index: *cursor, ..Default::default() };
+            let mut pages = timeout(PAGE_TIMEOUT, client.subscribe(request)).await??.into_inner();
+            while *cursor < through_index {
                 let page = timeout(PAGE_TIMEOUT, pages.message()).await??;
                 let page = page.context("the stream ended")?;
-                cursor = page.through_index;
-                let is_last = cursor > through_index;
+                *cursor = page.through_index;
+                let is_last = *cursor > through_index;
                 consume_page(if is_last {
                     truncate_page(&page.frames, through_index)
                 } else {
@@ -176,7 +170,19 @@ impl ReplicaMonitor {
             }
             anyhow::Ok(())
         };
-        let result = read_pages.await;
+        let mut attempt_count = 0;
+        let result = loop {
+            attempt_count += 1;
+            match read_pages(&mut cursor).await {
+                Err(error)
+                    if attempt_count < MAX_SUBSCRIBE_ATTEMPTS && error.is::<tonic::Status>() =>
+                {
+                    tracing::warn!(%replica, %stream, cursor, %error, "subscribing again");
+                    sleep(RETRY_INTERVAL).await;
+                }
+                result => break result,
+            }
+        };
         let progress = format!("log index {cursor} of {through_index} in {:.1?}", start.elapsed());
         result.context(format!("cannot read stream {stream} of replica {replica} ({progress})"))
     }
