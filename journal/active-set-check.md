@@ -18,7 +18,7 @@ They poll only each other, and commit other entries at committed indexes, while 
 fixes this for the newest `network.toml` (run). With an old `network.toml`, as on a machine image, the three cannot know of the growth, and still serve (run).
 
 That fix is in, with `three_of_seven_disks_from_a_reduced_set_do_not_serve_with_the_new_config`. The rest cannot be fixed: machines that may restart alone at some time may also do so from complete images
-of that time. It was already so for three replicas that grew to seven. Assumption A1 and K15 now say so. Counterexamples 3 and 4 are [F370](bug-F370-going-back-with-a-reduced-set.md).
+of that time. It was already so for three replicas that grew to seven. Assumption A1 and K15 now say so. Counterexamples 3 and 4 are [F370](bugs/F370-going-back-with-a-reduced-set.md).
 
 **2. An uncommitted reduction blocks four of five replicas (run).** Two replicas are silent for 15 s, and the leader appends the reduction. A third dies before it commits, and the two return.
 Nothing commits until the third runs again. This is the known cost in availability, but it begins at the append.

@@ -5,7 +5,7 @@
 Five replicas ran on three sites. After the loss of a site with two of them, one orderly restart of a follower stopped the network until the operator listed the lost ones: 35 s without an
 acknowledgement, in 4 of 4 runs. That restart is the first step of any patch. [Rejoin](rejoin.md) must poll the silent replicas, because an entry may have been committed on them and on the restarted one, whose disk may be old.
 
-[K7](bug-K7-restarted-majority-waits.md) said that no safe fix exists. Its argument needs the silent replicas to count in a quorum, and survivors that serve between the loss and the restart can end that.
+[K7](bugs/K7-restarted-majority-waits.md) said that no safe fix exists. Its argument needs the silent replicas to count in a quorum, and survivors that serve between the loss and the restart can end that.
 
 ## Rules that lose commits
 

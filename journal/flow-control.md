@@ -157,7 +157,7 @@ Whether those quotas caused the steeper fall on separate machines was not shown.
 
 A member's byte quota also charges 256 bytes for each match, as for any repeated id. That limits it to about 15,000 matches a second for each replica core, at each server.
 
-Release 0.6.0 refunds the share and the quota of matches. The outbox moves them ahead of new trades: see [K4](bug-K4-matched-overload-collapses.md).
+Release 0.6.0 refunds the share and the quota of matches. The outbox moves them ahead of new trades: see [K4](bugs/K4-matched-overload-collapses.md).
 
 ## Tests of the known faults
 

@@ -4,8 +4,8 @@
 
 Five replicas ran on three sites, with eight members at 3,200 trades/s, batches of 10 s and a funding timeout of 2 s. Two ordinary faults defeated the timeout:
 
-- [F359](bug-F359-funding-never-closes.md): the links between the sites dropped for 1.2 s in every 6 s, and one member was dead. No batch settled for 68 s.
-- [F361](bug-F361-late-member-delays-every-batch.md): one member stalled for 2.6 s at each close. Every batch took 2.2 s.
+- [F359](bugs/F359-funding-never-closes.md): the links between the sites dropped for 1.2 s in every 6 s, and one member was dead. No batch settled for 68 s.
+- [F361](bugs/F361-late-member-delays-every-batch.md): one member stalled for 2.6 s at each close. Every batch took 2.2 s.
 
 `kairn_coordinator::funding` has the rules. None of its state is in the ledger, so they need no new rules version.
 

@@ -48,4 +48,4 @@ Hedges won 87 pages, 86 of them at one gateway. All 36,000 trades settled, and t
 
 The gain on separate machines was not measured with this change. By the table, it is at most the difference between the last replica and the first, less about 15 ms for the delay and the request: some 10 to 20 ms for the calls, and 55 for the statements. That alone does not reach 250 ms.
 
-A member that reads from a replica directly still depends on it ([K28](bug-K28-slow-follower-delays-finality.md)). That includes a member that stripes over several gateways, from about 100,000 trades/s of its own.
+A member that reads from a replica directly still depends on it ([K28](bugs/K28-slow-follower-delays-finality.md)). That includes a member that stripes over several gateways, from about 100,000 trades/s of its own.

@@ -5,12 +5,12 @@ released 0.6.0, as separate processes on one overloaded machine.
 
 | find | result |
 |---|---|
-| [F380](bug-F380-void-caption-settles.md): rows apply under `Void`, `Reversal` or `Do not release` | fixed |
-| [F381](bug-F381-windows-1252-titles.md): Windows-1252 hides a future date, and breaks `--ignore-column` | fixed |
-| [F382](bug-F382-stall-names-members.md): `stalled` names the awaited members to every member | fixed |
-| [F383](bug-F383-descriptive-title-refused.md): `Report: Daily trades` refuses the file | fixed |
-| [F384](bug-F384-directory-without-statement.md): a member's directory without a statement is refused | fixed |
-| [F385](bug-F385-unreadable-activation-refuses-trades.md): lost history makes a node refuse current trades | narrowed |
+| [F380](bugs/F380-void-caption-settles.md): rows apply under `Void`, `Reversal` or `Do not release` | fixed |
+| [F381](bugs/F381-windows-1252-titles.md): Windows-1252 hides a future date, and breaks `--ignore-column` | fixed |
+| [F382](bugs/F382-stall-names-members.md): `stalled` names the awaited members to every member | fixed |
+| [F383](bugs/F383-descriptive-title-refused.md): `Report: Daily trades` refuses the file | fixed |
+| [F384](bugs/F384-directory-without-statement.md): a member's directory without a statement is refused | fixed |
+| [F385](bugs/F385-unreadable-activation-refuses-trades.md): lost history makes a node refuse current trades | narrowed |
 
 ## Input files
 

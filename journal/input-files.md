@@ -9,7 +9,7 @@ EUR, and a file that was cut inside its last amount settled 125 instead of 12500
 |---|---|
 | Warn | The trade has settled before anybody reads the warning. Not built. |
 | Refuse known names, whatever their value | Refuses a correct file with `currency` `EUR`. Not built. |
-| Guess each column's meaning from English words, and compare it with the row | Versions 0.5.0 and 0.6.0. It took 934 lines and about 30 fixes, several of which caused the next bug. `Cancel Buy` ([F363](bug-F363-cancellation-row-settles.md)) and `Y` under `Cancelled (Y/-)` ([F357](bug-F357-date-format-with-time.md)) still applied. |
+| Guess each column's meaning from English words, and compare it with the row | Versions 0.5.0 and 0.6.0. It took 934 lines and about 30 fixes, several of which caused the next bug. `Cancel Buy` ([F363](bugs/F363-cancellation-row-settles.md)) and `Y` under `Cancelled (Y/-)` ([F357](bugs/F357-date-format-with-time.md)) still applied. |
 | **Refuse every unknown column** | Chosen for 0.7.0. |
 
 The last option was first rejected, for fear that users would ignore every column, including the one that matters. That was the wrong guess: the
@@ -18,7 +18,7 @@ alternative ignored it for them. A mapping also gives them a better answer than 
 - A rule for an absent column has no effect, so that one mapping serves several exports. A misspelled rule is still noticed, because the real column stays unknown.
 - Ignoring `reference` or `trade_date` is refused. In 0.6.0 it had no effect, so honouring it would have applied a repeated file twice.
 - Names were compared by their ASCII characters only, so ignoring one Cyrillic column would have ignored all. They now keep every letter.
-- Deleting the fallback from UTF-8 to Windows-1252 was a wrong guess: titles and ignored names need it too ([F381](bug-F381-windows-1252-titles.md)).
+- Deleting the fallback from UTF-8 to Windows-1252 was a wrong guess: titles and ignored names need it too ([F381](bugs/F381-windows-1252-titles.md)).
 - A price is no longer compared with the amount. It had caught an amount in major units that has no decimal point; only a control total does so now.
 
 The module went from 1,383 to about 1,210 lines. A review had estimated a saving of 1,150, with the header in line 1 and a mandatory control total. Keeping title rows and their totals takes about 490 lines,
@@ -38,7 +38,7 @@ No rule without words tells `Trades` from `Reversals`.
 | **A label is a column, and a caption is skipped** | Chosen. An unknown label is refused whatever its language. `Source: X`, which 0.6.0 accepted, needs a declaration. |
 
 Every title is also compared with Kairn's own values: dates, currency codes and the names of its three instructions. A file cannot be older than its trades, so an earlier date than `--trade-date`
-is refused. That catches yesterday's file under today's date, which would settle twice. The captions that 0.6.0 refused, such as `Void`, stay refused ([F380](bug-F380-void-caption-settles.md)).
+is refused. That catches yesterday's file under today's date, which would settle twice. The captions that 0.6.0 refused, such as `Void`, stay refused ([F380](bugs/F380-void-caption-settles.md)).
 
 ## Truncation and numbers
 

@@ -76,7 +76,7 @@ The next rows have one run of two to five batches each, so the slow first batch 
 | the leader and a gateway are killed, and a follower is silent \* | 2,000,000/s | all | 49 / 2,007 ms | 1.1 s |
 
 Every trade settled in each of these runs. With both parties submitting 2,000,000/s, the rate fell to about 250,000/s, and the run was stopped after 100 s.
-In those runs a busy member's matches counted against its share. They also waited behind its own new trades. [Both causes are fixed](bug-K4-matched-overload-collapses.md), but those runs were not repeated.
+In those runs a busy member's matches counted against its share. They also waited behind its own new trades. [Both causes are fixed](bugs/K4-matched-overload-collapses.md), but those runs were not repeated.
 
 ## C. Ten days of history
 

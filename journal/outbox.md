@@ -60,7 +60,7 @@ The fault test runs outboxes against the real ledger with delayed, duplicated, r
 ## A repeat shares an earlier rejection
 
 A repeat can arrive after the ledger has rejected the first copy for a missing agreement, and before that answer arrives. It then gets that rejection, although the agreement may exist by then.
-This is intended. Sending the repeat by itself would let a trade settle after its rejection was reported, which is [K3](bug-K3-rejected-trade-settles.md). The rejected trade never settles, and the next submission is accepted.
+This is intended. Sending the repeat by itself would let a trade settle after its rejection was reported, which is [K3](bugs/K3-rejected-trade-settles.md). The rejected trade never settles, and the next submission is accepted.
 
 ## Before rules 6: windows from the outbox to the network
 

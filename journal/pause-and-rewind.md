@@ -8,7 +8,7 @@ Reopening that batch would let members hold its trades. But replicas may have si
 `CloseFunding`, the abandoned history rejected every hold and cancellation of those trades too. A pause therefore stops `Freeze` and `CloseFunding`, and lets `Settle` apply.
 
 That argument needs a committed `CloseFunding`. After a lost majority it can be a deposed leader's, while the lost replicas accepted a hold. The survivors cannot tell the two cases apart, and
-ignoring a committed one would undo a settlement that members hold a certificate for. The leader therefore [prevents the case](bug-K30-held-trade-settles.md).
+ignoring a committed one would undo a settlement that members hold a certificate for. The leader therefore [prevents the case](bugs/K30-held-trade-settles.md).
 
 ## A clock that is ahead
 

@@ -252,7 +252,7 @@ recognises the command by the length of its TLS record, and a trial counts only 
 On 0.5.0 the conflicting row also waits behind the refused ones, so that violation does not tell F33 from F34.
 
 One full run of 4ca0332 (`--seed 1 --rate 1000`, 323,845 settled trades) had the members' delays among the overlapping faults. Its only violation was
-[F138](bug-F138-one-recovery-begins-two-epochs.md), which none of the new faults caused.
+[F138](bugs/F138-one-recovery-begins-two-epochs.md), which none of the new faults caused.
 
 A full run of df8e2b4 (`--seed 2`) ended early: after a replacement, only 2 of the operator's commands were delayed in 90 s, and the last succeeded. The client presumably took the new
 replica's address from the ledger, and bypassed the proxy. `delay_reinstatement` is now the first fault. With that order and `--rate 600`, the same seed passed all 31 promises, with 181,340 settled trades.

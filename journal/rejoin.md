@@ -98,7 +98,7 @@ schedule that commits again.
 | later floors | stall | 6 |
 | log copy | stall | 4 |
 
-The model omits snapshots, and membership changes other than a [forced promotion](bug-F232-intact-voter-blocks-promotion.md). It has a lost majority, and [added replicas](bug-F277-loss-accepted-without-added-replicas.md), only as initial states.
+The model omits snapshots, and membership changes other than a [forced promotion](bugs/F232-intact-voter-blocks-promotion.md). It has a lost majority, and [added replicas](bugs/F277-loss-accepted-without-added-replicas.md), only as initial states.
 Cluster tests on the real crate cover each. Those also run random kills, power losses, disk failures,
 old and empty disks, partitions and snapshots under load: 2,000 seeds of 60 steps passed
 (`KAIRN_CONSENSUS_SEEDS=1000..1500`, and the same from 2000, 3000 and 4000).

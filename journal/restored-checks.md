@@ -72,7 +72,7 @@ Only the second failure left a message. Six or eight copies of each test then ra
 |---|---|---|
 | `bench_settles_everything_while_old_history_is_read` | It failed in 4 of 6 such runs. The fault reads from one replica with one attempt, so any election or slow quorum read ended the run. | The fault retries, and reports how often. Each retry needs a further term, so a replica that fails a read outside an election ends the run, as before. That passed in 6 of 6 such runs. It lasts until a statement has been read. In the simulation it must need no retry. |
 | `the_operator_maintains_the_directory...` | It required a refusal within the 2 s for which `status` waits, as documented. | It repeats the command while no replica has answered. Any other message fails. |
-| `a_backup_of_abandoned_trades_is_not_replaced...` | **Not reproduced**, in 36 runs on four shared cores. It started the members before the restored replicas served, against the runbook, so [a second epoch](bug-F138-one-recovery-begins-two-epochs.md) could stop them. | Every test that restores a cluster now waits. |
+| `a_backup_of_abandoned_trades_is_not_replaced...` | **Not reproduced**, in 36 runs on four shared cores. It started the members before the restored replicas served, against the runbook, so [a second epoch](bugs/F138-one-recovery-begins-two-epochs.md) could stop them. | Every test that restores a cluster now waits. |
 | Four tests of `kairn-member` | Two test processes chose the same free ports for their members. With six at once, 11 of 18 tests failed so. | A bound UDP port reserves each, as in the harness. None of 18 failed. |
 | `statements_of_two_dates...` | Its first trade had to settle within 4 s of the start, before midnight. That failed in 16 of 16 runs on one core, beside a busy disk. | The clock moves to a second before midnight once the trade has settled. None of 16 failed. |
 | `trades_beyond_the_quota...` | The start on an outbox of 4.9 million rows took over 60 s, in 3 of 3 runs on one busy core. No promise bounds that time. | That wait first got 600 s, which a start ten times slower passes. It has 60 s again, without the time that its threads waited for a core (`schedstat`). A start of 113 s on a shared core, 98 s of them such waits, passed, and one that SIGSTOP delayed by 75 s failed. |

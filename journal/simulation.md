@@ -132,4 +132,4 @@ The first 500 of those seeds have the same trace digests with it. About 105,000 
 | 20003515 | 0d2a9a5 | An isolated replica seemed to answer a read. | The harness: a replacement removed that replica from the client between two reads. |
 | 20010464 | 0d2a9a5 | A new leader lacked a committed entry. | The harness: a killed leader's Raft tasks reconnected 29 ms after the kill, and committed the entry after its erased successor had polled the others. With that one connector disabled, the same schedule passes. |
 
-The last one also shows what two live processes of one replica can do, and the replicas now [fence the older one](bug-K2-two-processes.md). A killed gateway's or member's tasks can still reconnect in the simulation.
+The last one also shows what two live processes of one replica can do, and the replicas now [fence the older one](bugs/K2-two-processes.md). A killed gateway's or member's tasks can still reconnect in the simulation.

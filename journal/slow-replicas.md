@@ -3,7 +3,7 @@
 ## Problem
 
 With one site of three lost, every commit needs every remaining replica. If one of those was merely slow, fixed timeouts made it dead:
-nothing committed with syncs of 3.5 s ([F323](bug-F323-no-commit-with-syncs-above-append-timeout.md)), or with a round trip of 700 ms ([F336](bug-F336-slow-link-to-needed-follower.md)).
+nothing committed with syncs of 3.5 s ([F323](bugs/F323-no-commit-with-syncs-above-append-timeout.md)), or with a round trip of 700 ms ([F336](bugs/F336-slow-link-to-needed-follower.md)).
 The same timeouts free a leader from a dead connection, and start elections, so they cannot simply be longer.
 
 ## Design

@@ -46,7 +46,7 @@ A refusal must change nothing, so the evidence has to be in files that 0.6.0 alr
 - **Replica.** 0.6.0 gives `owner` version 2 when rules 5 are activated. This release refuses version 1 unless the genesis has rules 5, and writes only version 2, so a restored
   ledger with earlier rules can restart. An activation that is still pending passes too, which is harmless: the replica implements all rules.
 - **Member.** No file names the rules, so the node looks for files of format 1, the only ones that 0.6.0 converts. The first design required a stored statement of rules 5,
-  and refused directories of 0.6.0 ([F384](bug-F384-directory-without-statement.md)).
+  and refused directories of 0.6.0 ([F384](bugs/F384-directory-without-statement.md)).
 
 ## Ids with spaces
 

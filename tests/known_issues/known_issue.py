@@ -1,4 +1,4 @@
-"""Marks a test that shows a bug from the README's "Known issues"."""
+"""Marks a test that shows a bug from docs/known-issues.md."""
 
 import pytest
 
@@ -8,7 +8,7 @@ class KnownIssueError(AssertionError):
 
 
 def mark_known_issue(bug_id, is_race=False):
-    reason = f"known issue {bug_id}; see journal/bug-{bug_id}-*.md"
+    reason = f"known issue {bug_id}; see journal/bugs/{bug_id}-*.md"
     return pytest.mark.xfail(reason=reason, raises=KnownIssueError, strict=not is_race)
 
 

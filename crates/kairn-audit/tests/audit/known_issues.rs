@@ -1,4 +1,4 @@
-//! Each test shows a bug from the README's "Known issues", and must fail with that bug's id.
+//! Each test shows a bug from docs/known-issues.md, and must fail with that bug's id.
 
 use kairn_audit::Auditor;
 use kairn_protocol::*;
