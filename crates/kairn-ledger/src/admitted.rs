@@ -9,7 +9,7 @@ use kairn_protocol::{
 
 use crate::{
     book_change::{BookChange, PartyInstruction},
-    prepare::{PreparedGroup, PreparedRowGroup, RowContent, RowTerms},
+    prepare::{PreparedGroup, PreparedRowGroup, RowTerms},
 };
 
 /// The answer to one command of an entry. Each command gets exactly one, from either stage.
@@ -253,6 +253,10 @@ pub(crate) struct AdmittedRows {
     pub group: PreparedRowGroup,
     /// One for each row.
     pub results: Vec<RowResult>,
+    /// The number of the first accepted row. The others follow it.
+    pub first_number: TradeNumber,
+    /// For each accepted row: its index in [`PreparedRowGroup::terms_rows`], and whether it is unmatched.
+    pub accepted: Vec<(u32, bool)>,
     /// In the order of the rows that caused them.
     pub changes: Vec<BookChange>,
 }
@@ -264,12 +268,13 @@ pub(crate) struct AcceptedRow<'a> {
 }
 
 impl AdmittedRows {
+    #[inline]
     pub fn iter_accepted(&self) -> impl Iterator<Item = AcceptedRow<'_>> {
-        self.group.rows.iter().zip(&self.results).filter_map(|pair| match pair {
-            (RowContent::Terms(row), &RowResult::Accepted { number, is_unmatched }) => {
-                Some(AcceptedRow { row, number, is_unmatched })
-            }
-            _ => None,
+        let numbers = (self.first_number.0..).map(TradeNumber);
+        self.accepted.iter().zip(numbers).map(|(&(index, is_unmatched), number)| AcceptedRow {
+            row: &self.group.terms_rows[index as usize],
+            number,
+            is_unmatched,
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The stateless work on a log entry, which can run on any thread ahead of `Admission`.
 
+mod lookup_parties;
 mod rows;
 
 use std::{hash::BuildHasher, sync::Arc};
@@ -13,7 +14,10 @@ use kairn_protocol::{
     verify_signatures,
 };
 
-pub(crate) use self::rows::{PreparedRowGroup, RowContent, RowTerms};
+pub(crate) use self::{
+    lookup_parties::{LookupParties, for_each_row},
+    rows::{PreparedRowGroup, RowContent, RowTerms},
+};
 use crate::{
     Directory, FinalTotals,
     index_keys::{ContentHash, compute_reference_key, compute_request_key},
@@ -35,8 +39,8 @@ pub enum SignatureCheck {
 pub struct PreparedEntry {
     pub(crate) body: PreparedBody,
     pub(crate) lookups: Vec<(TradeDate, TradeKey)>,
-    /// Whether two items of the entry have the same lookup.
-    pub(crate) has_repeated_lookups: bool,
+    /// One for each of `lookups`.
+    pub(crate) lookup_parties: Vec<LookupParties>,
 }
 
 impl PreparedEntry {
@@ -99,6 +103,15 @@ impl PreparedCommand {
         match &self.payload {
             Ok(Payload::Other(other)) => Some(&other.command),
             _ => None,
+        }
+    }
+
+    /// Starts to load what `Admission` reads first.
+    #[inline]
+    pub fn prefetch_payload(&self) {
+        kairn_protocol::prefetch_line(&self.signed.payload, 0);
+        if let Ok(Payload::Rows(group)) = &self.payload {
+            group.prefetch_rows();
         }
     }
 
@@ -261,7 +274,7 @@ fn check_signatures(
 }
 
 fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> PreparedEntry {
-    let (mut lookups, mut has_repeated_lookups) = (Vec::new(), false);
+    let (mut lookups, mut lookup_parties) = (Vec::new(), Vec::new());
     let body = match entry {
         Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
         Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
@@ -289,12 +302,13 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
                     endorsed_key: None,
                 }
             });
-            let body = PreparedBody::Commands(commands.collect());
-            (lookups, has_repeated_lookups) = (table.lookups, table.has_repeats);
-            body
+            let commands = Vec::from_iter(commands);
+            lookups = table.lookups;
+            lookup_parties = LookupParties::collect_parties(&commands, lookups.len());
+            PreparedBody::Commands(commands)
         }
     };
-    PreparedEntry { body, lookups, has_repeated_lookups }
+    PreparedEntry { body, lookups, lookup_parties }
 }
 
 /// Also returns [`PreparedCommand::required_rules`]. The error texts enter event streams, so they
@@ -414,7 +428,6 @@ struct LookupTable {
     /// Indexes into `lookups`: four bytes each, so that the table stays in the cache.
     indexes: HashTable<u32>,
     hasher: DefaultHashBuilder,
-    has_repeats: bool,
 }
 
 impl LookupTable {
@@ -423,20 +436,18 @@ impl LookupTable {
             lookups: Vec::with_capacity(capacity),
             indexes: HashTable::with_capacity(capacity),
             hasher: DefaultHashBuilder::default(),
-            has_repeats: false,
         }
     }
 
     #[inline(always)]
     fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
-        let Self { lookups, indexes, hasher, has_repeats } = self;
+        let Self { lookups, indexes, hasher } = self;
         let lookup = (trade_date, key);
         let entry = indexes.entry(
             hasher.hash_one(lookup),
             |index| lookups[*index as usize] == lookup,
             |index| hasher.hash_one(lookups[*index as usize]),
         );
-        *has_repeats |= matches!(entry, hashbrown::hash_table::Entry::Occupied(_));
         let entry = entry.or_insert_with(|| {
             lookups.push(lookup);
             lookups.len() as u32 - 1

@@ -61,7 +61,7 @@ pub use merkle::*;
 pub use names::*;
 pub use optional_terms::*;
 pub use outcome::*;
-pub use prefetch::prefetch_line;
+pub use prefetch::{prefetch_line, prefetch_start};
 pub use query::*;
 pub use row_group::{Row, RowGroup, TermsRow};
 pub use row_results::*;

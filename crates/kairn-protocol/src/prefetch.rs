@@ -1,10 +1,9 @@
 //! A hint that loads a cache line. Unlike a load, it holds up no later instruction.
 
-/// Starts to load the line `byte_offset` after the start of `slice`, which may be beyond its end.
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "std has no stable prefetch")]
-pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
+fn prefetch_offset<T>(slice: &[T], byte_offset: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch of any address has no visible effect.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(slice.as_ptr().cast::<i8>().wrapping_add(byte_offset)) }
@@ -12,6 +11,21 @@ pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
 
 #[inline(always)]
 #[cfg(not(target_arch = "x86_64"))]
+fn prefetch_offset<T>(_slice: &[T], _byte_offset: usize) {}
+
+/// Starts to load the line `byte_offset` after the start of `slice`, which may be beyond its end.
+#[inline(always)]
 pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
-    std::hint::black_box(slice.get(byte_offset / size_of::<T>()).copied());
+    if cfg!(target_arch = "x86_64") {
+        prefetch_offset(slice, byte_offset);
+    } else {
+        std::hint::black_box(slice.get(byte_offset / size_of::<T>()).copied());
+    }
+}
+
+/// Starts to load the start of `slice`. The processor's own prefetcher follows a longer sequential read.
+#[inline(always)]
+pub fn prefetch_start<T>(slice: &[T]) {
+    const MAX_BYTES: usize = 4096;
+    (0..size_of_val(slice).min(MAX_BYTES)).step_by(64).for_each(|it| prefetch_offset(slice, it));
 }

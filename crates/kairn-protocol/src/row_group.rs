@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DecodeError, MatchDigest, OptionalTerms, RequestVersion, Side, TaggedFields, Terminated,
     TradeDate, TradeId, TradeNumber, TradeRow, TradeTerms, decode_next, encode_into,
+    row_decoder::read_signed_varint,
 };
 
 /// Starts a match row. Any other row starts with the length of an id suffix, which is below 128.
@@ -120,15 +121,19 @@ impl RowGroup {
     pub fn iter_rows(&self) -> impl Iterator<Item = Result<Row<&[u8]>, DecodeError>> {
         let mut decoder =
             RowDecoder { input: &self.rows, version: self.first_version.0, number: 0 };
-        std::iter::from_fn(move || match TradeRow::decode_fast(&mut decoder.input) {
-            Some(TradeRow { id_suffix, terms }) => Some(Ok(Row::Terms(TermsRow::new(
-                id_suffix,
-                terms,
-                RequestVersion(decoder.version),
-            )))),
-            None if decoder.input.is_empty() => None,
-            None => Some(decoder.decode_row().inspect_err(|_| decoder.input = &[])),
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || match TradeRow::decode_fast(&mut decoder.input) {
+                Some(TradeRow { id_suffix, terms }) => Some(Ok(Row::Terms(TermsRow::new(
+                    id_suffix,
+                    terms,
+                    RequestVersion(decoder.version),
+                )))),
+                None if let Some(row) = decoder.decode_match_fast() => Some(Ok(row)),
+                None if decoder.input.is_empty() => None,
+                None => Some(decoder.decode_row().inspect_err(|_| decoder.input = &[])),
+            },
+        )
     }
 }
 
@@ -178,6 +183,17 @@ struct RowDecoder<'a> {
 }
 
 impl<'a> RowDecoder<'a> {
+    /// Reads the usual match row. For any other it returns `None`, and changes nothing.
+    #[inline(always)]
+    fn decode_match_fast(&mut self) -> Option<Row<&'a [u8]>> {
+        let mut input = self.input.strip_prefix(&[MATCH_MARKER])?;
+        let change = read_signed_varint(&mut input)?;
+        let digest;
+        (digest, self.input) = input.split_first_chunk()?;
+        let number = TradeNumber(apply_change(&mut self.number, change));
+        Some(Row::Match { number, digest: MatchDigest(*digest) })
+    }
+
     fn decode_row(&mut self) -> Result<Row<&'a [u8]>, DecodeError> {
         let build_error = DecodeError::new::<Row<TradeId>>;
         let input = &mut self.input;

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, TradeNumber, TradeRejection, decode_sequence, encode_into,
+    DecodeError, TradeNumber, TradeRejection, decode_next, encode_into,
+    row_decoder::{encode_signed_varint, read_signed_varint},
     row_group::{apply_change, compute_change},
 };
 
@@ -45,6 +46,40 @@ enum EncodedResult {
     Deferred(Deferral),
 }
 
+/// The variant index of [`EncodedResult::Duplicate`].
+const DUPLICATE_INDEX: u8 = 2;
+
+impl EncodedResult {
+    /// Does what [`encode_into`] does, with few branches.
+    #[inline(always)]
+    fn encode_fast(&self, bytes: &mut Vec<u8>) {
+        match *self {
+            Self::Accepted => bytes.push(0),
+            Self::AcceptedUnmatched => bytes.push(1),
+            Self::Duplicate(change) if let Some((word, length)) = encode_signed_varint(change) => {
+                let end = bytes.len() + 1 + length;
+                bytes.extend_from_slice(&(word << 8 | u64::from(DUPLICATE_INDEX)).to_le_bytes());
+                bytes.truncate(end);
+            }
+            _ => encode_into(self, bytes),
+        }
+    }
+
+    /// Reads the usual results. For any other it returns `None`, and leaves `input` unchanged.
+    #[inline(always)]
+    fn decode_fast(input: &mut &[u8]) -> Option<Self> {
+        let (index, mut remainder) = input.split_first()?;
+        let result = match *index {
+            0 => Self::Accepted,
+            1 => Self::AcceptedUnmatched,
+            DUPLICATE_INDEX => Self::Duplicate(read_signed_varint(&mut remainder)?),
+            _ => return None,
+        };
+        *input = remainder;
+        Some(result)
+    }
+}
+
 /// The accepted rows have consecutive numbers from `first_number`, whose batch is the accepting one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowResults {
@@ -56,7 +91,7 @@ impl RowResults {
     /// The accepted rows of `results` must have consecutive numbers from `first_number`.
     pub fn new(first_number: TradeNumber, results: &[RowResult]) -> Self {
         let (mut next_number, mut last_duplicate) = (first_number.0, first_number.0);
-        let mut bytes = Vec::with_capacity(results.len() * 2);
+        let mut bytes = Vec::with_capacity(results.len() * 4 + 8);
         for result in results {
             let encoded = match *result {
                 RowResult::Accepted { number, is_unmatched } => {
@@ -74,29 +109,42 @@ impl RowResults {
                 RowResult::Rejected(rejection) => EncodedResult::Rejected(rejection),
                 RowResult::Deferred(deferral) => EncodedResult::Deferred(deferral),
             };
-            encode_into(&encoded, &mut bytes);
+            encoded.encode_fast(&mut bytes);
         }
         Self { first_number, results: bytes.into() }
     }
 
     /// Returns one result per row, in order. An error ends the iteration.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Result<RowResult, DecodeError>> {
         let (mut next_number, mut last_duplicate) = (self.first_number.0, self.first_number.0);
-        decode_sequence(&self.results).map(move |encoded| {
-            Ok(match encoded? {
-                accepted @ (EncodedResult::Accepted | EncodedResult::AcceptedUnmatched) => {
-                    let number = TradeNumber(next_number);
-                    next_number = next_number.saturating_add(1);
-                    let is_unmatched = matches!(accepted, EncodedResult::AcceptedUnmatched);
-                    RowResult::Accepted { number, is_unmatched }
-                }
-                EncodedResult::Duplicate(change) => {
-                    RowResult::Duplicate(TradeNumber(apply_change(&mut last_duplicate, change)))
-                }
-                EncodedResult::Rejected(rejection) => RowResult::Rejected(rejection),
-                EncodedResult::Deferred(deferral) => RowResult::Deferred(deferral),
-            })
-        })
+        let mut input = &self.results[..];
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let encoded = match EncodedResult::decode_fast(&mut input) {
+                    Some(encoded) => encoded,
+                    None if input.is_empty() => return None,
+                    None => match decode_next(&mut input).inspect_err(|_| input = &[]) {
+                        Ok(encoded) => encoded,
+                        Err(error) => return Some(Err(error)),
+                    },
+                };
+                Some(Ok(match encoded {
+                    accepted @ (EncodedResult::Accepted | EncodedResult::AcceptedUnmatched) => {
+                        let number = TradeNumber(next_number);
+                        next_number = next_number.saturating_add(1);
+                        let is_unmatched = matches!(accepted, EncodedResult::AcceptedUnmatched);
+                        RowResult::Accepted { number, is_unmatched }
+                    }
+                    EncodedResult::Duplicate(change) => {
+                        RowResult::Duplicate(TradeNumber(apply_change(&mut last_duplicate, change)))
+                    }
+                    EncodedResult::Rejected(rejection) => RowResult::Rejected(rejection),
+                    EncodedResult::Deferred(deferral) => RowResult::Deferred(deferral),
+                }))
+            },
+        )
     }
 }
 
@@ -104,6 +152,16 @@ impl RowResults {
 mod tests {
     use super::*;
     use crate::{decode, encode};
+
+    #[test]
+    fn fast_encoding_is_that_of_postcard() {
+        use EncodedResult::*;
+        for result in [Accepted, AcceptedUnmatched, Duplicate(-300), Duplicate(i64::MAX)] {
+            let mut bytes = Vec::new();
+            result.encode_fast(&mut bytes);
+            assert_eq!(bytes, encode(&result));
+        }
+    }
 
     #[test]
     fn results_are_decoded_as_they_were_encoded() {
@@ -114,6 +172,7 @@ mod tests {
             RowResult::Accepted { number: TradeNumber(901), is_unmatched: false },
             RowResult::Duplicate(TradeNumber(901)),
             RowResult::Deferred(Deferral::PairQuota),
+            RowResult::Duplicate(TradeNumber(1 << 60)),
         ];
         let decoded: RowResults =
             decode(&encode(&RowResults::new(TradeNumber(900), &results))).unwrap();

@@ -1,11 +1,11 @@
 //! The part of the trade-id index that one entry reads and extends.
 
 use hashbrown::HashMap;
-use kairn_protocol::{LogIndex, MemberId, Principal, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{LogIndex, MemberId, TradeDate, TradeKey, TradeRecord};
 
 use crate::{
     index_keys::{compute_party_key, is_party},
-    prepare::{Payload, PermanentLookup, PreparedCommand, RowContent},
+    prepare::{LookupParties, PermanentLookup, PreparedCommand, for_each_row},
 };
 
 pub(super) struct EntryIndex {
@@ -17,39 +17,6 @@ pub(super) struct EntryIndex {
     party_indexes: HashMap<(u32, MemberId), usize>,
     pub new_records: Vec<(TradeDate, TradeKey, TradeRecord)>,
     pub new_party_records: Vec<(TradeDate, TradeKey, TradeRecord)>,
-}
-
-/// Visits the lookup index and the parties, in ascending order, of each trade row. An instruction for
-/// an id has its signer as both parties.
-fn for_each_row(commands: &[PreparedCommand], mut visit: impl FnMut(u32, [MemberId; 2])) {
-    for command in commands {
-        let (Ok(payload), Principal::Member(signer)) = (&command.payload, command.signed.signer)
-        else {
-            continue;
-        };
-        let mut visit_row = |index, counterparty| visit(index, sort_parties(signer, counterparty));
-        match payload {
-            Payload::Trades(group) => group
-                .rows
-                .iter()
-                .flatten()
-                .for_each(|row| visit_row(row.lookup_index, row.terms.counterparty)),
-            Payload::Rows(group) => {
-                for row in &group.rows {
-                    if let RowContent::Terms(row) = row {
-                        visit_row(row.lookup_index, row.terms.counterparty);
-                    }
-                }
-            }
-            Payload::Other(other) => {
-                other.id_lookups.iter().for_each(|index| visit_row(*index, signer))
-            }
-        }
-    }
-}
-
-fn sort_parties(left: MemberId, right: MemberId) -> [MemberId; 2] {
-    [left.min(right), left.max(right)]
 }
 
 impl EntryIndex {
@@ -72,20 +39,12 @@ impl EntryIndex {
     /// Looks up the party keys of each trade id that occurs with more than one pair of members.
     pub fn load_party_records<E>(
         &mut self,
-        commands: &[PreparedCommand],
+        (commands, parties): (&[PreparedCommand], &[LookupParties]),
         find_records: impl FnOnce(&[(TradeDate, TradeKey)]) -> Result<Vec<Option<TradeRecord>>, E>,
     ) -> Result<(), E> {
         let first_index = self.lookups.len();
-        let mut first_parties: Vec<_> = self
-            .records
-            .iter()
-            .map(|record| record.map(|it| sort_parties(it.buyer, it.seller)))
-            .collect();
-        let mut is_shared = vec![false; first_index];
-        for_each_row(commands, |index, parties| {
-            is_shared[index as usize] |=
-                *first_parties[index as usize].get_or_insert(parties) != parties;
-        });
+        let is_shared = parties.iter().zip(&self.records).map(|(it, record)| it.is_shared(record));
+        let is_shared = Vec::from_iter(is_shared);
         if !is_shared.contains(&true) {
             return Ok(());
         }
@@ -103,20 +62,25 @@ impl EntryIndex {
     }
 
     /// Returns the first accepted trade with this id, whoever its parties are.
-    #[inline]
+    #[inline(always)]
     pub fn find_first_trade(&self, lookup_index: u32) -> Option<TradeRecord> {
         self.records[lookup_index as usize]
     }
 
     /// Returns the trade with this id to which `member` is a party.
-    #[inline]
+    #[inline(always)]
     pub fn find_member_trade(&self, lookup_index: u32, member: MemberId) -> Option<TradeRecord> {
         let first = self.find_first_trade(lookup_index)?;
         if is_party(&first, member) {
             Some(first)
         } else {
-            self.records[self.party_indexes[&(lookup_index, member)]]
+            self.get_party_record(lookup_index, member)
         }
+    }
+
+    #[cold]
+    fn get_party_record(&self, lookup_index: u32, member: MemberId) -> Option<TradeRecord> {
+        self.records[self.party_indexes[&(lookup_index, member)]]
     }
 
     /// Neither party of `record` may have a trade with this id.
@@ -139,7 +103,7 @@ impl EntryIndex {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_trade_key(&self, lookup_index: u32) -> TradeKey {
         self.lookups[lookup_index as usize].1
     }
@@ -161,7 +125,7 @@ impl EntryIndex {
         first_use
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert_record(&mut self, lookup_index: u32, record: TradeRecord) {
         let (trade_date, key) = self.lookups[lookup_index as usize];
         self.records[lookup_index as usize] = Some(record);

@@ -8,7 +8,7 @@ use kairn_protocol::{BatchId, Command, Principal};
 use super::{Admission, terms::PAIR_QUOTA_DIVISOR};
 use crate::{
     FinalTotals, PreparedEntry,
-    prepare::{Payload, PreparedBody, PreparedCommand, RowContent, RowTerms},
+    prepare::{Payload, PreparedBody, PreparedCommand, RowTerms},
 };
 
 impl Admission {
@@ -66,11 +66,8 @@ impl Admission {
 
 fn iter_rows(command: &PreparedCommand) -> impl Iterator<Item = (Principal, &RowTerms)> {
     let rows = match &command.payload {
-        Ok(Payload::Rows(group)) => &group.rows[..],
+        Ok(Payload::Rows(group)) => &group.terms_rows[..],
         _ => &[],
     };
-    rows.iter().filter_map(|row| match row {
-        RowContent::Terms(row) => Some((command.signed.signer, row)),
-        _ => None,
-    })
+    rows.iter().map(|row| (command.signed.signer, row))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Command, CommandStream, MemberId, NodeEpoch, Outcome, Principal, Receipt, Refusal, Rejection,
-    RowResult, RowResults,
+    RowResults,
 };
 
 use super::{
@@ -131,12 +131,8 @@ impl Admission {
             directory: &self.directory,
         };
         let intake = self.intake.as_mut().expect("rules 6 have an intake");
-        let (results, changes) = intake.admit_rows(rules, &group, index);
-        let accepted = results.iter().filter(|result| matches!(result, RowResult::Accepted { .. }));
-        self.add_accepted_trades(accepted.count() as u32);
-        Ok((
-            RowResults::new(first_number, &results),
-            AdmittedRows { submitter, group, results, changes },
-        ))
+        let rows = intake.admit_rows(rules, group, index);
+        self.add_accepted_trades(rows.accepted.len() as u32);
+        Ok((RowResults::new(first_number, &rows.results), rows))
     }
 }

@@ -23,7 +23,7 @@ use kairn_protocol::{
     Agreement, Capability, CertificateChain, Command, CommandStream, Genesis, HistoryEpoch,
     HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome, PipelineState,
     Principal, Receipt, Rejection, RequestVersion, Rules, TradeDate, TradeKey, TradeNumber,
-    TradeRecord,
+    TradeRecord, prefetch_start,
 };
 
 pub use self::intake::ExpectedMatches;
@@ -126,15 +126,25 @@ impl Admission {
         let mut index = EntryIndex::new(log_index, prepared.lookups, matches);
         let body = match prepared.body {
             PreparedBody::Commands(commands) => {
-                if self.get_active_rules().has(Capability::PartyScopedIds)
-                    && (prepared.has_repeated_lookups || matches.iter().any(Option::is_some))
-                {
-                    index.load_party_records(&commands, find_records)?;
+                prefetch_start(&commands);
+                if self.get_active_rules().has(Capability::PartyScopedIds) {
+                    index
+                        .load_party_records((&commands, &prepared.lookup_parties), find_records)?;
                 }
-                let admitted = (0..).zip(commands).filter_map(|(index_in_entry, command)| {
-                    self.apply_command(index_in_entry, command, &mut index, &mut replies)
-                });
-                Some(AdmittedBody::Commands(admitted.collect()))
+                let mut admitted = Vec::with_capacity(commands.len());
+                replies.reserve(commands.len());
+                let (mut commands, mut index_in_entry) = (commands.into_iter(), 0);
+                while let Some(command) = commands.next() {
+                    commands.as_slice().first().inspect(|next| next.prefetch_payload());
+                    admitted.extend(self.apply_command(
+                        index_in_entry,
+                        command,
+                        &mut index,
+                        &mut replies,
+                    ));
+                    index_in_entry += 1;
+                }
+                Some(AdmittedBody::Commands(admitted))
             }
             PreparedBody::Freeze { .. } | PreparedBody::CloseFunding { .. } if self.is_paused() => {
                 None

@@ -21,7 +21,7 @@ pub(super) fn compute_accepted_dates(
     retention_floor..=TradeDate(current_date.0.saturating_add(1))
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn check_terms(
     directory: &Directory,
     submitter: MemberId,
@@ -45,7 +45,7 @@ pub(super) fn check_terms(
 }
 
 /// A padded id would make a second trade of a repeated row.
-#[inline]
+#[inline(always)]
 pub(super) fn is_padded(trade_id: &TradeId) -> bool {
     matches!(trade_id.as_bytes(), [b' ', ..] | [.., b' '])
 }

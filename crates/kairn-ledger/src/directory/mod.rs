@@ -127,6 +127,7 @@ impl Directory {
         &self.currency
     }
 
+    #[inline]
     pub fn parameters(&self) -> &Parameters {
         &self.parameters
     }

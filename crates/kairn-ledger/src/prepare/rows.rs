@@ -1,23 +1,40 @@
 //! From rules 6: decodes a group's rows, and hashes their ids and terms.
 
 use kairn_protocol::{
-    HistoryEpochId, MatchDigest, MemberId, OptionalTerms, RequestVersion, Row, RowGroup, TradeDate,
-    TradeId, TradeKey, TradeNumber, TradeTerms, limits::MAX_GROUP_TRADES,
+    HistoryEpochId, MatchDigest, MemberId, OptionalTerms, RequestVersion, Row, RowGroup, TermsRow,
+    TradeDate, TradeId, TradeKey, TradeNumber, TradeTerms, limits::MAX_GROUP_TRADES,
+    prefetch_start,
 };
+
+/// The size of the shortest valid row.
+const MIN_ROW_BYTES: usize = 6;
 
 #[derive(Debug)]
 pub(crate) struct PreparedRowGroup {
     pub trade_date: TradeDate,
     pub unread_group_count: u32,
-    pub rows: Vec<RowContent>,
+    /// One for each row. Rows are stored by kind, so that a pass over one kind has no unpredictable branch.
+    kinds: Vec<RowKind>,
+    pub terms_rows: Vec<RowTerms>,
+    pub match_rows: Vec<(TradeNumber, MatchDigest)>,
     pub highest_version: RequestVersion,
     pub history_epoch: Option<HistoryEpochId>,
 }
 
-#[derive(Debug)]
-pub(crate) enum RowContent {
-    Terms(RowTerms),
-    Match { number: TradeNumber, digest: MatchDigest },
+#[derive(Clone, Copy, Debug)]
+enum RowKind {
+    Terms,
+    Match,
+    InvalidId,
+}
+
+pub(crate) enum RowContent<'a> {
+    /// With its index in [`PreparedRowGroup::terms_rows`].
+    Terms(usize, &'a RowTerms),
+    Match {
+        number: TradeNumber,
+        digest: MatchDigest,
+    },
     InvalidId,
 }
 
@@ -46,43 +63,83 @@ impl PreparedRowGroup {
     ) -> Result<Self, String> {
         let RowGroup { trade_date, unread_group_count, .. } = *group;
         let capacity = (group.rows.len() / super::TYPICAL_ROW_BYTES + 1).min(MAX_GROUP_TRADES);
-        let (mut rows, mut highest_version) = (Vec::with_capacity(capacity), RequestVersion(0));
+        let mut prepared = Self {
+            trade_date,
+            unread_group_count,
+            kinds: Vec::with_capacity((group.rows.len() / MIN_ROW_BYTES).min(MAX_GROUP_TRADES)),
+            terms_rows: Vec::with_capacity(capacity),
+            match_rows: Vec::with_capacity(capacity),
+            highest_version: RequestVersion(0),
+            history_epoch,
+        };
         for row in group.iter_rows() {
-            let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
-            if rows.len() == MAX_GROUP_TRADES {
+            let row_count = prepared.kinds.len();
+            let row = row.map_err(|_| format!("row {row_count} is not an encoded trade"))?;
+            if row_count == MAX_GROUP_TRADES {
                 return Err(format!("the group has more than {MAX_GROUP_TRADES} trades"));
             }
-            let row = match row {
+            let kind = match row {
                 Row::Match { number, digest } => {
-                    rows.push(RowContent::Match { number, digest });
-                    continue;
+                    prepared.match_rows.push((number, digest));
+                    RowKind::Match
                 }
-                Row::Terms(row) => row,
+                Row::Terms(row) => prepared.push_terms_row(row, &group.id_prefix),
             };
-            highest_version = highest_version.max(row.version);
-            rows.push(TradeId::from_parts(&group.id_prefix, row.id).map_or(
-                RowContent::InvalidId,
-                |trade_id| {
-                    let (key, trade) =
-                        (trade_id.compute_key(), row.terms.to_trade(submitter, TradeNumber(0)));
-                    RowContent::Terms(RowTerms {
-                        trade_id,
-                        terms: row.terms,
-                        version: row.version,
-                        is_held: row.is_held,
-                        ignores_conflict: row.ignores_conflict,
-                        terms_hash: key.summarize_terms(&row.terms),
-                        match_digest: trade.compute_match_digest(
-                            trade_date,
-                            key,
-                            row.optional_terms.as_deref(),
-                        ),
-                        lookup_index: add_lookup(trade_date, key),
-                        optional_terms: row.optional_terms,
-                    })
-                },
-            ));
+            prepared.kinds.push(kind);
         }
-        Ok(Self { trade_date, unread_group_count, rows, highest_version, history_epoch })
+        for row in &mut prepared.terms_rows {
+            let key = row.trade_id.compute_key();
+            let trade = row.terms.to_trade(submitter, TradeNumber(0));
+            row.terms_hash = key.summarize_terms(&row.terms);
+            row.match_digest =
+                trade.compute_match_digest(trade_date, key, row.optional_terms.as_deref());
+            row.lookup_index = add_lookup(trade_date, key);
+        }
+        Ok(prepared)
+    }
+
+    /// Leaves the row's hashes and its lookup unset.
+    #[inline(always)]
+    fn push_terms_row(&mut self, row: TermsRow<&[u8]>, id_prefix: &[u8]) -> RowKind {
+        let TermsRow { id, terms, optional_terms, version, is_held, ignores_conflict } = row;
+        self.highest_version = self.highest_version.max(version);
+        let Some(trade_id) = TradeId::from_parts(id_prefix, id) else { return RowKind::InvalidId };
+        self.terms_rows.push(RowTerms {
+            trade_id,
+            terms,
+            optional_terms,
+            version,
+            is_held,
+            ignores_conflict,
+            terms_hash: 0,
+            match_digest: MatchDigest([0; 8]),
+            lookup_index: 0,
+        });
+        RowKind::Terms
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.kinds.len()
+    }
+
+    #[inline(always)]
+    pub fn iter_rows(&self) -> impl Iterator<Item = RowContent<'_>> {
+        let (mut terms_rows, mut match_rows) =
+            (self.terms_rows.iter().enumerate(), self.match_rows.iter());
+        self.kinds.iter().map_while(move |kind| match kind {
+            RowKind::Terms => terms_rows.next().map(|(index, row)| RowContent::Terms(index, row)),
+            RowKind::Match => {
+                match_rows.next().map(|&(number, digest)| RowContent::Match { number, digest })
+            }
+            RowKind::InvalidId => Some(RowContent::InvalidId),
+        })
+    }
+
+    /// Starts to load the first rows, which another core has written.
+    #[inline]
+    pub fn prefetch_rows(&self) {
+        prefetch_start(&self.kinds);
+        prefetch_start(&self.terms_rows);
+        prefetch_start(&self.match_rows);
     }
 }

@@ -140,7 +140,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (entry_trades, batch_ms) = (rate.parse::<u64>()? / 1000, batch_ms.parse::<u64>()?);
     let network_id = Admission::new(&market::build_genesis())?.directory().network_id();
     let mut market = market::Market::new(network_id);
-    let mut log = Vec::from_iter(market.generate_set_up().iter().map(|it| (BATCH_COUNT, encode(it))));
+    let mut log =
+        Vec::from_iter(market.generate_set_up().iter().map(|it| (BATCH_COUNT, encode(it))));
     for batch in 0..BATCH_COUNT {
         log.extend((0..batch_ms).map(|_| (batch, encode(&market.generate_entry(entry_trades)))));
         log.push((BATCH_COUNT, encode(&market.generate_freeze())));
@@ -148,7 +149,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let runtime = tokio::runtime::Runtime::new()?;
     let _guard = runtime.enter();
-    println!("ns a trade in each batch:\npreparation  index runs    memtable   Admission  Settlement");
+    println!(
+        "ns a trade in each batch:\npreparation  index runs    memtable   Admission  Settlement"
+    );
     for _ in 0..repeat_count.parse()? {
         let (times, digest) = apply_log(tempfile::tempdir_in(directory)?.path(), &log);
         for StepTimes([first, second, _]) in times {

@@ -120,7 +120,8 @@ impl Market {
             let DueWork { second_rows, instructions } =
                 self.due_work.remove(&(self.time_ms, member)).unwrap_or_default();
             let first_rows = std::mem::take(&mut self.first_rows[member.to_index()]);
-            let mut rows = Vec::from_iter(first_rows.into_iter().map(|row| (true, Row::Terms(row))));
+            let mut rows =
+                Vec::from_iter(first_rows.into_iter().map(|row| (true, Row::Terms(row))));
             rows.extend(second_rows.into_iter().map(|row| (false, row)));
             rows.shuffle(&mut self.rng);
             for row in &rows {

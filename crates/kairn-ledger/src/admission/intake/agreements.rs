@@ -15,6 +15,8 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub(in crate::admission) struct Agreements {
     pub(super) members: Vec<Arc<MemberAgreements>>,
+    /// By member: what it grants each submitter for which it has set nothing. It is never trusted.
+    pub(super) default_limits: Vec<AgreementLimit>,
     /// The settled batch whose totals are not subtracted yet, and the trades that were added since.
     late_batch: Option<(BatchId, Vec<AddedTrade>)>,
 }
@@ -24,8 +26,6 @@ type AddedTrade = (MemberId, MemberId, u64);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct MemberAgreements {
-    /// What this member grants each submitter for which it has set nothing. It is never trusted.
-    default_limit: AgreementLimit,
     /// By counterparty, with this member as the submitter.
     pairs: Vec<PairState>,
     /// The sum of the trade counts of `pairs`.
@@ -41,13 +41,93 @@ pub(in crate::admission) struct PairState {
     pub unsettled: PairTotal,
 }
 
+impl PairState {
+    #[inline(always)]
+    fn exceeds_limit(&self, limit: AgreementLimit, amount: u64) -> bool {
+        limit.get_value().is_some_and(|it| self.unsettled.value + u128::from(amount) > it.into())
+    }
+}
+
+impl MemberAgreements {
+    #[inline(always)]
+    fn get_pair(&self, counterparty: MemberId) -> &PairState {
+        const UNUSED: PairState =
+            PairState { limit: None, unsettled: PairTotal { trade_count: 0, value: 0 } };
+        self.pairs.get(counterparty.to_index()).unwrap_or(&UNUSED)
+    }
+}
+
+/// The result of [`Agreements::borrow_submitter`].
+pub(super) struct SubmitterAgreements<'a> {
+    submitter: MemberId,
+    member: &'a mut MemberAgreements,
+    default_limits: &'a [AgreementLimit],
+    added_trades: Option<&'a mut Vec<AddedTrade>>,
+}
+
+impl SubmitterAgreements<'_> {
+    #[inline(always)]
+    pub fn prefetch_pair(&self, counterparty: MemberId) {
+        let offset = counterparty.to_index() * size_of::<PairState>();
+        prefetch_line(&self.member.pairs, offset);
+        prefetch_line(&self.member.pairs, offset + size_of::<PairState>() - 1);
+    }
+
+    /// Returns the mode of the agreement under which the submitter may add a trade of `amount`.
+    #[inline(always)]
+    pub fn check_trade(
+        &self,
+        counterparty: MemberId,
+        amount: u64,
+    ) -> Result<AgreementMode, TradeRejection> {
+        let pair = self.member.get_pair(counterparty);
+        let limit = pair.limit.unwrap_or_else(|| self.default_limits[counterparty.to_index()]);
+        let mode = limit.get_mode().ok_or(TradeRejection::NoAgreement)?;
+        if pair.exceeds_limit(limit, amount) {
+            return Err(TradeRejection::AgreementLimitExceeded);
+        }
+        Ok(mode)
+    }
+
+    #[inline(always)]
+    pub fn count_pending_trades(&self) -> u64 {
+        self.member.pending_count
+    }
+
+    #[inline(always)]
+    pub fn count_pair_trades(&self, counterparty: MemberId) -> u64 {
+        self.member.get_pair(counterparty).unsettled.trade_count
+    }
+
+    #[inline(always)]
+    pub fn count_batch_trades(&self) -> u32 {
+        self.member.batch_count
+    }
+
+    #[inline(always)]
+    pub fn add_trade(&mut self, counterparty: MemberId, amount: u64) {
+        if let Some(added_trades) = &mut self.added_trades {
+            added_trades.push((self.submitter, counterparty, amount));
+        }
+        let unsettled = &mut get_or_extend(&mut self.member.pairs, counterparty).unsettled;
+        unsettled.trade_count += 1;
+        unsettled.value += u128::from(amount);
+        self.member.pending_count += 1;
+        self.member.batch_count += 1;
+    }
+}
+
 impl Agreements {
-    pub(super) fn new(members: Vec<Arc<MemberAgreements>>) -> Self {
-        Self { members, late_batch: None }
+    pub(super) fn new(
+        members: Vec<Arc<MemberAgreements>>,
+        default_limits: Vec<AgreementLimit>,
+    ) -> Self {
+        Self { members, default_limits, late_batch: None }
     }
 
     pub fn add_members(&mut self, member_count: usize) {
         self.members.resize_with(member_count, Arc::default);
+        self.default_limits.resize(member_count, AgreementLimit::default());
     }
 
     /// Sets all agreements and unsettled trades of `submitter`. `pairs` is by counterparty.
@@ -57,18 +137,15 @@ impl Agreements {
         member.pairs = pairs;
     }
 
+    /// Borrows what a group of `submitter` changes, with one atomic operation for all its rows.
     #[inline]
-    fn get_pair(&self, submitter: MemberId, counterparty: MemberId) -> PairState {
-        let pairs = &self.members[submitter.to_index()].pairs;
-        pairs.get(counterparty.to_index()).copied().unwrap_or_default()
-    }
-
-    #[inline]
-    pub fn prefetch_pair(&self, submitter: MemberId, counterparty: MemberId) {
-        let (pairs, size) = (&self.members[submitter.to_index()].pairs, size_of::<PairState>());
-        [0, size - 1]
-            .into_iter()
-            .for_each(|it| prefetch_line(pairs, counterparty.to_index() * size + it));
+    pub(super) fn borrow_submitter(&mut self, submitter: MemberId) -> SubmitterAgreements<'_> {
+        SubmitterAgreements {
+            submitter,
+            member: Arc::make_mut(&mut self.members[submitter.to_index()]),
+            default_limits: &self.default_limits,
+            added_trades: self.late_batch.as_mut().map(|it| &mut it.1),
+        }
     }
 
     #[inline]
@@ -79,8 +156,8 @@ impl Agreements {
     /// Returns the agreement that applies, which may be the default of `grantor`.
     #[inline]
     pub fn get_limit(&self, submitter: MemberId, grantor: MemberId) -> AgreementLimit {
-        let limit = self.get_pair(submitter, grantor).limit;
-        limit.unwrap_or_else(|| self.members[grantor.to_index()].default_limit)
+        let limit = self.members[submitter.to_index()].get_pair(grantor).limit;
+        limit.unwrap_or(self.default_limits[grantor.to_index()])
     }
 
     pub fn set_limit(&mut self, submitter: MemberId, grantor: MemberId, limit: AgreementLimit) {
@@ -88,7 +165,7 @@ impl Agreements {
     }
 
     pub fn set_default_limit(&mut self, grantor: MemberId, limit: AgreementLimit) {
-        self.get_member_mut(grantor).default_limit = limit.to_matched();
+        self.default_limits[grantor.to_index()] = limit.to_matched();
     }
 
     /// Turns every trusted agreement into a matched one.
@@ -98,30 +175,10 @@ impl Agreements {
         }
     }
 
-    /// Returns the mode of the agreement under which `submitter` may add a trade of `amount`.
-    #[inline]
-    pub fn check_trade(
-        &self,
-        submitter: MemberId,
-        counterparty: MemberId,
-        amount: u64,
-    ) -> Result<AgreementMode, TradeRejection> {
-        let mode = self
-            .get_limit(submitter, counterparty)
-            .get_mode()
-            .ok_or(TradeRejection::NoAgreement)?;
-        if self.exceeds_limit(submitter, counterparty, amount) {
-            return Err(TradeRejection::AgreementLimitExceeded);
-        }
-        Ok(mode)
-    }
-
     #[inline]
     pub fn exceeds_limit(&self, submitter: MemberId, counterparty: MemberId, amount: u64) -> bool {
-        let total = self.get_pair(submitter, counterparty).unsettled.value + u128::from(amount);
-        self.get_limit(submitter, counterparty)
-            .get_value()
-            .is_some_and(|value| total > value.into())
+        let pair = self.members[submitter.to_index()].get_pair(counterparty);
+        pair.exceeds_limit(self.get_limit(submitter, counterparty), amount)
     }
 
     #[inline]
@@ -131,25 +188,7 @@ impl Agreements {
 
     #[inline]
     pub fn count_pair_trades(&self, submitter: MemberId, counterparty: MemberId) -> u64 {
-        self.get_pair(submitter, counterparty).unsettled.trade_count
-    }
-
-    #[inline]
-    pub fn count_batch_trades(&self, submitter: MemberId) -> u32 {
-        self.members[submitter.to_index()].batch_count
-    }
-
-    #[inline]
-    pub fn add_trade(&mut self, submitter: MemberId, counterparty: MemberId, amount: u64) {
-        if let Some((_, added)) = &mut self.late_batch {
-            added.push((submitter, counterparty, amount));
-        }
-        let member = self.get_member_mut(submitter);
-        let unsettled = &mut get_or_extend(&mut member.pairs, counterparty).unsettled;
-        unsettled.trade_count += 1;
-        unsettled.value += u128::from(amount);
-        member.pending_count += 1;
-        member.batch_count += 1;
+        self.members[submitter.to_index()].get_pair(counterparty).unsettled.trade_count
     }
 
     pub fn reset_batch_counts(&mut self) {

@@ -22,9 +22,9 @@ pub(in crate::admission) struct IdRecords(
 );
 
 impl IdRecords {
-    #[inline]
+    #[inline(always)]
     pub fn get_record(&self, member: MemberId, id: DatedId) -> Option<&IdRecord> {
-        self.0.get(&member)?.get(&id)
+        if self.0.is_empty() { None } else { self.0.get(&member)?.get(&id) }
     }
 
     /// Returns `None` for a further id once `member` has [`MAX_MARKED_IDS`] records.

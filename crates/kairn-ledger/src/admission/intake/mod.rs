@@ -54,6 +54,7 @@ impl TradeIntake {
     pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
         assert_eq!(self.agreements.get_late_batch(), None, "a snapshot needs the final totals");
         writer.write_items(&self.agreements.members)?;
+        writer.write_value(&self.agreements.default_limits)?;
         writer.write_items(&self.id_records.0)?;
         writer.write_items(&self.streams)?;
         self.unmatched.write_snapshot(writer)
@@ -61,7 +62,7 @@ impl TradeIntake {
 
     pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
         Ok(Self {
-            agreements: Agreements::new(reader.collect_items::<Arc<_>, _>()?),
+            agreements: Agreements::new(reader.collect_items::<Arc<_>, _>()?, reader.read_value()?),
             id_records: IdRecords(reader.collect_items::<(_, Arc<_>), _>()?),
             streams: reader.collect_items::<Arc<_>, _>()?,
             unmatched: UnmatchedTrades::read_snapshot(reader)?,

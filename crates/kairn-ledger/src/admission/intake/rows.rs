@@ -3,18 +3,23 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use kairn_protocol::{
-    AgreementMode, BatchId, Deferral, InstructionRecord, MemberId, PERMANENT_DATE, RowResult, Side,
-    TradeDate, TradeInstruction, TradeNumber, TradeRecord, TradeRejection,
+    AgreementMode, BatchId, Deferral, InstructionRecord, MatchDigest, MemberId, PERMANENT_DATE,
+    RowResult, Side, TradeDate, TradeInstruction, TradeNumber, TradeRecord, TradeRejection,
     limits::MAX_BATCH_TRADES,
 };
 
-use super::{TradeIntake, unmatched::UnmatchedTrade};
+use super::{
+    IdRecords, TradeIntake, TradeStream,
+    agreements::SubmitterAgreements,
+    unmatched::{UnmatchedTrade, UnmatchedTrades},
+};
 use crate::{
     Directory,
     admission::{
         entry_index::EntryIndex,
         terms::{PAIR_QUOTA_DIVISOR, check_terms, create_record, is_padded},
     },
+    admitted::AdmittedRows,
     book_change::{BookChange, PartyInstruction, PartyRecords, SubmittedTrade},
     index_keys::is_party,
     prepare::{PreparedRowGroup, RowContent, RowTerms},
@@ -35,40 +40,59 @@ impl TradeIntake {
     pub fn admit_rows(
         &mut self,
         rules: GroupRules,
-        group: &PreparedRowGroup,
+        group: PreparedRowGroup,
         index: &mut EntryIndex,
-    ) -> (Vec<RowResult>, Vec<BookChange>) {
-        let stream = Arc::make_mut(&mut self.streams[rules.submitter.to_index()]);
+    ) -> AdmittedRows {
+        let GroupRules { submitter, first_number, .. } = rules;
+        let stream = Arc::make_mut(&mut self.streams[submitter.to_index()]);
         stream.forget_read_groups(group.unread_group_count);
+        let agreements = self.agreements.borrow_submitter(submitter);
         // Each row reads one of two tables that exceed the cache.
-        for row in &group.rows {
-            match row {
-                RowContent::Terms(row) => match index.find_first_trade(row.lookup_index) {
-                    Some(record) => self.unmatched.prefetch_trade(record.number),
-                    None => self.agreements.prefetch_pair(rules.submitter, row.terms.counterparty),
-                },
-                RowContent::Match { number, .. } => self.unmatched.prefetch_trade(*number),
-                RowContent::InvalidId => {}
+        group.match_rows.iter().for_each(|(number, _)| self.unmatched.prefetch_trade(*number));
+        for row in &group.terms_rows {
+            match index.find_first_trade(row.lookup_index) {
+                Some(record) => self.unmatched.prefetch_trade(record.number),
+                None => agreements.prefetch_pair(row.terms.counterparty),
             }
         }
         let mut submission = Submission {
             trade_date: group.trade_date,
-            batch_id: rules.first_number.batch_id(),
-            next_index: rules.first_number.index_in_batch(),
-            changes: Vec::with_capacity(group.rows.len()),
-            intake: self,
+            batch_id: first_number.batch_id(),
+            next_index: first_number.index_in_batch(),
+            changes: Vec::with_capacity(group.count_rows()),
+            agreements,
+            id_records: &mut self.id_records,
+            unmatched: &mut self.unmatched,
+            stream,
             rules,
             index,
         };
-        let results = group.rows.iter().map(|row| submission.admit_row(row)).collect();
+        let mut results = Vec::with_capacity(group.count_rows());
+        let mut accepted = Vec::with_capacity(group.terms_rows.len());
+        for row in group.iter_rows() {
+            results.push(match row {
+                RowContent::Terms(row_index, row) => {
+                    let result = submission.admit_terms(row).unwrap_or_else(RowResult::Rejected);
+                    if let RowResult::Accepted { is_unmatched, .. } = result {
+                        accepted.push((row_index as u32, is_unmatched));
+                    }
+                    result
+                }
+                RowContent::Match { number, digest } => submission.admit_match(number, digest),
+                RowContent::InvalidId => RowResult::Rejected(TradeRejection::InvalidTradeId),
+            });
+        }
         let mut changes = submission.changes;
         self.unmatched.hand_over_excess(&mut changes);
-        (results, changes)
+        AdmittedRows { submitter, group, results, first_number, accepted, changes }
     }
 }
 
 struct Submission<'a> {
-    intake: &'a mut TradeIntake,
+    agreements: SubmitterAgreements<'a>,
+    id_records: &'a mut IdRecords,
+    unmatched: &'a mut UnmatchedTrades,
+    stream: &'a mut TradeStream,
     rules: GroupRules<'a>,
     index: &'a mut EntryIndex,
     trade_date: TradeDate,
@@ -79,25 +103,19 @@ struct Submission<'a> {
 }
 
 impl Submission<'_> {
-    #[inline]
-    fn admit_row(&mut self, row: &RowContent) -> RowResult {
-        match row {
-            RowContent::Match { number, digest } => {
-                let (unmatched, party) = (&mut self.intake.unmatched, self.rules.submitter);
-                match unmatched.match_trade(*number, party, |trade| trade.digest == *digest) {
-                    Some(change) => {
-                        self.changes.push(change);
-                        RowResult::Duplicate(*number)
-                    }
-                    None => RowResult::Deferred(Deferral::TermsNeeded),
-                }
+    #[inline(always)]
+    fn admit_match(&mut self, number: TradeNumber, digest: MatchDigest) -> RowResult {
+        let has_terms = |trade: &UnmatchedTrade| trade.digest == digest;
+        match self.unmatched.match_trade(number, self.rules.submitter, has_terms) {
+            Some(change) => {
+                self.changes.push(change);
+                RowResult::Duplicate(number)
             }
-            RowContent::Terms(row) => self.admit_terms(row).unwrap_or_else(RowResult::Rejected),
-            RowContent::InvalidId => RowResult::Rejected(TradeRejection::InvalidTradeId),
+            None => RowResult::Deferred(Deferral::TermsNeeded),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn admit_terms(&mut self, row: &RowTerms) -> Result<RowResult, TradeRejection> {
         let GroupRules { directory, submitter, ref accepted_dates, .. } = self.rules;
         let date_check = match accepted_dates.contains(&self.trade_date) {
@@ -136,14 +154,18 @@ impl Submission<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn create_record(&self, row: &RowTerms, number: TradeNumber) -> TradeRecord {
         let trade = row.terms.to_trade(self.rules.submitter, number);
+        if number.batch_id() == self.batch_id {
+            let (buyer, seller) = (trade.buyer, trade.seller);
+            return TradeRecord { number, terms_hash: row.terms_hash, buyer, seller };
+        }
         let key = self.index.get_trade_key(row.lookup_index);
         create_record(self.rules.directory, &trade, key, row.terms_hash)
     }
 
-    #[inline]
+    #[inline(always)]
     fn repeat_trade(&mut self, row: &RowTerms, number: TradeNumber) -> RowResult {
         // The hold comes first, so that the match cannot make the trade eligible.
         if row.is_held {
@@ -152,7 +174,7 @@ impl Submission<'_> {
         let party = self.rules.submitter;
         let trade = row.terms.to_trade(party, number);
         let has_terms = |unmatched: &UnmatchedTrade| unmatched.to_trade(number).trade == trade;
-        let change = self.intake.unmatched.match_trade(number, party, has_terms);
+        let change = self.unmatched.match_trade(number, party, has_terms);
         self.changes.push(change.unwrap_or(BookChange::Confirm { trade, party }));
         RowResult::Duplicate(number)
     }
@@ -164,7 +186,7 @@ impl Submission<'_> {
         instruction: TradeInstruction,
     ) {
         let (party, version) = (self.rules.submitter, row.version);
-        self.changes.extend(self.intake.unmatched.hand_over_trade(number, party));
+        self.changes.extend(self.unmatched.hand_over_trade(number, party));
         self.changes.push(BookChange::Instruct(PartyInstruction {
             number,
             party,
@@ -173,13 +195,13 @@ impl Submission<'_> {
         }));
     }
 
-    #[inline]
+    #[inline(always)]
     fn check_new_trade(&self, row: &RowTerms) -> Result<AgreementMode, TradeRejection> {
         let GroupRules { directory, submitter, requires_match, .. } = self.rules;
         let counterparty = row.terms.counterparty;
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
-        let [own_record, other_record] =
-            [submitter, counterparty].map(|member| self.intake.id_records.get_record(member, id));
+        let own_record = self.id_records.get_record(submitter, id);
+        let other_record = self.id_records.get_record(counterparty, id);
         if own_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
             return Err(TradeRejection::Withdrawn);
         }
@@ -189,7 +211,7 @@ impl Submission<'_> {
         if directory.is_suspended(submitter) || directory.is_suspended(counterparty) {
             return Err(TradeRejection::MemberSuspended);
         }
-        let mode = self.intake.agreements.check_trade(submitter, counterparty, row.terms.amount)?;
+        let mode = self.agreements.check_trade(counterparty, row.terms.amount)?;
         if other_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
             return Err(TradeRejection::Withdrawn);
         }
@@ -208,45 +230,42 @@ impl Submission<'_> {
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
         if self.rules.requires_match
             && matches!(rejection, NoAgreement | AgreementLimitExceeded | MemberSuspended)
-            && let Some(record) =
-                self.intake.id_records.get_or_insert_record(self.rules.submitter, id)
+            && let Some(record) = self.id_records.get_or_insert_record(self.rules.submitter, id)
         {
             record.needs_match = true;
         }
     }
 
     /// Returns why a new trade with `counterparty` must wait, and records that for the later rows.
-    #[inline]
+    #[inline(always)]
     fn find_deferral(&mut self, counterparty: MemberId) -> Option<Deferral> {
-        let GroupRules { directory, submitter, .. } = self.rules;
-        let (parameters, agreements) = (directory.parameters(), &self.intake.agreements);
-        let stream = &mut self.intake.streams[submitter.to_index()];
+        let (directory, agreements) = (self.rules.directory, &self.agreements);
+        let parameters = directory.parameters();
         // Other members cannot use up a member's equal share of a batch.
         let has_used_share = || {
             let share = parameters.max_batch_trades.div_ceil(directory.member_count() as u32);
-            agreements.count_batch_trades(submitter) >= share
-                || self.next_index == MAX_BATCH_TRADES - 1
+            agreements.count_batch_trades() >= share || self.next_index == MAX_BATCH_TRADES - 1
         };
         let pair_quota = parameters.max_pending_trades.div_ceil(PAIR_QUOTA_DIVISOR);
         let deferral = if self.next_index >= parameters.max_batch_trades && has_used_share() {
             Deferral::BatchFull
-        } else if agreements.count_pending_trades(submitter) >= parameters.max_pending_trades {
+        } else if agreements.count_pending_trades() >= parameters.max_pending_trades {
             Deferral::PendingQuota
-        } else if agreements.count_pair_trades(submitter, counterparty) >= pair_quota {
+        } else if agreements.count_pair_trades(counterparty) >= pair_quota {
             Deferral::PairQuota
         } else {
-            stream.find_deferral(counterparty)?
+            self.stream.find_deferral(counterparty)?
         };
-        Arc::make_mut(stream).record_deferral(counterparty, deferral);
+        self.stream.record_deferral(counterparty, deferral);
         Some(deferral)
     }
 
-    #[inline]
+    #[inline(always)]
     fn accept_trade(&mut self, row: &RowTerms, mode: AgreementMode) -> RowResult {
         let (submitter, number) =
             (self.rules.submitter, TradeNumber::new(self.batch_id, self.next_index));
         self.next_index += 1;
-        self.intake.agreements.add_trade(submitter, row.terms.counterparty, row.terms.amount);
+        self.agreements.add_trade(row.terms.counterparty, row.terms.amount);
         self.index.insert_trade(row.lookup_index, self.create_record(row, number));
 
         let is_submitted_by_buyer = row.terms.side == Side::Buy;
@@ -256,7 +275,7 @@ impl Submission<'_> {
             (self.take_records(row, &trade), mode == AgreementMode::Matched);
         if is_unmatched {
             let entry = UnmatchedTrade::new(trade, row.match_digest, records.is_some());
-            self.intake.unmatched.insert_trade(number, entry);
+            self.unmatched.insert_trade(number, entry);
         }
         if records.is_some() {
             self.changes.push(BookChange::HandOver { trade, is_unmatched, records });
@@ -267,18 +286,19 @@ impl Submission<'_> {
     }
 
     /// Returns what the parties had instructed for the id, with the row's own hold.
-    #[inline]
+    #[inline(always)]
     fn take_records(
         &mut self,
         row: &RowTerms,
         submitted: &SubmittedTrade,
     ) -> Option<Box<PartyRecords>> {
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
-        let records = [submitted.trade.buyer, submitted.trade.seller]
-            .map(|party| self.intake.id_records.remove_record(party, id));
-        if records.iter().all(Option::is_none) && !row.is_held {
+        let parties = [submitted.trade.buyer, submitted.trade.seller];
+        let has_record = |party| self.id_records.get_record(party, id).is_some();
+        if !(has_record(parties[0]) || has_record(parties[1]) || row.is_held) {
             return None;
         }
+        let records = parties.map(|party| self.id_records.remove_record(party, id));
         let mut records =
             records.map(|it| it.map_or_else(InstructionRecord::default, |it| it.instructions));
         if row.is_held {

@@ -55,8 +55,11 @@ impl TradeStream {
     }
 
     /// Returns the deferral that a new trade with `counterparty` would overtake.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_deferral(&self, counterparty: MemberId) -> Option<Deferral> {
+        if self.deferrals.is_empty() {
+            return None;
+        }
         let deferral =
             self.deferrals.get(&None).or_else(|| self.deferrals.get(&Some(counterparty)));
         deferral.map(|(_, deferral)| *deferral)

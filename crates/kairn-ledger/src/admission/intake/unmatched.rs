@@ -30,7 +30,7 @@ pub(super) struct UnmatchedTrade {
 }
 
 impl UnmatchedTrade {
-    #[inline]
+    #[inline(always)]
     pub fn new(submitted: SubmittedTrade, digest: MatchDigest, is_handed_over: bool) -> Self {
         let SubmittedTrade { trade, is_submitted_by_buyer } = submitted;
         let Trade { quantity, amount, instrument, buyer, seller, .. } = trade;
@@ -46,7 +46,7 @@ impl UnmatchedTrade {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn to_trade(self, number: TradeNumber) -> SubmittedTrade {
         let Self { quantity, amount, instrument, buyer, seller, is_submitted_by_buyer, .. } = self;
         let trade = Trade { number, quantity, amount, instrument, buyer, seller };
@@ -94,18 +94,18 @@ impl UnmatchedTrades {
         self.trades.get(number).is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn insert_trade(&mut self, number: TradeNumber, trade: UnmatchedTrade) {
         self.trades.insert(number, trade);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn prefetch_trade(&self, number: TradeNumber) {
         self.trades.prefetch_value(number);
     }
 
     /// Matches the trade if it waits for `party`, and `has_terms` accepts it. Otherwise it changes nothing.
-    #[inline]
+    #[inline(always)]
     pub(super) fn match_trade(
         &mut self,
         number: TradeNumber,

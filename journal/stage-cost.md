@@ -1,0 +1,18 @@
+# What a market trade costs the ledger's three stages
+
+## Problem
+
+On separate machines a `market` trade took 1.0 to 1.8 µs in preparation, and 1.0 to 1.4 µs in each of `Admission` and `Settlement` ([market-rules-6.md](market-rules-6.md)).
+A million trades a second need each serial stage at about 0.5 µs.
+
+## Method
+
+`cargo run --release -p kairn-storage --example measure_stages -- DIRECTORY 1000000 2000 3` applies a signed log with the shape of `market`: 320 members, a group of each
+every 10 ms, and 70% of the second submissions by number. Each stage has its own thread, so the rows cross cores as on a replica, and the index is the real one. It reads each thread's
+processor time. The host was a shared AMD EPYC with AVX-512, at load averages of 25 to 50, and the builds had no LTO. Figures are ns a trade, as the range of the second batch in three repeats.
+
+## Changes
+
+| Change | Stage | Before | After |
+|---|---|--:|--:|
+| Rows by kind, no atomic operation for a new trade, pages by hash, a hand-written codec of results (measured together) | `Admission` | 456-492 | 214-256 |
