@@ -13,6 +13,7 @@ use crate::{
     AuditError, TraceEntry, Violation, ViolationKind,
     account::Account,
     agreements::Agreements,
+    calendar::BusinessTime,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
     clock::Clock,
     current::Book,
@@ -42,9 +43,11 @@ pub struct AuditSummary {
     /// The digest of the last batch's result, which covers all earlier ones.
     pub settlement_digest: Digest,
     pub command_count: u64,
+    /// The children of splits are included.
     pub accepted: u64,
     /// Cancelled trades are included.
     pub settled: u64,
+    /// Split trades are included.
     pub cancelled: u64,
     pub pending: u64,
     /// The trades that settled in the batch that acknowledged them.
@@ -114,6 +117,7 @@ pub struct Auditor {
     pub(crate) directory: Directory,
     pub(crate) schedule: Schedule,
     pub(crate) clock: Clock,
+    pub(crate) business_time: BusinessTime,
     pub(crate) sequences: Sequences,
     pub(crate) request_keys: RequestKeys,
     pub(crate) command_order: CommandOrder,
@@ -145,6 +149,7 @@ impl Auditor {
             directory: Directory::new(genesis),
             schedule: Schedule::new(genesis),
             clock: Clock::new(genesis),
+            business_time: BusinessTime::new(genesis.time_ms),
             sequences: Sequences::default(),
             request_keys: RequestKeys::default(),
             command_order: CommandOrder::default(),

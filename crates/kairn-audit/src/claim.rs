@@ -7,7 +7,8 @@ use std::{
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, LogIndex, MemberId, Trade, TradeAck, TradeKey, TradeNumber, TradeRejection,
+    BatchId, LogIndex, MemberId, OptionalTerms, Trade, TradeAck, TradeKey, TradeNumber,
+    TradeRejection,
 };
 
 use crate::{Violation, ViolationKind, parties::get_parties};
@@ -16,7 +17,7 @@ pub(crate) const CLAIM_BYTES: usize = 56;
 const CONFLICT: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
 pub(crate) const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
 /// The rejections that the ledger gives only after it has looked the id up.
-const CLAIMING_REJECTIONS: [TradeRejection; 8] = [
+const CLAIMING_REJECTIONS: [TradeRejection; 9] = [
     TradeRejection::ConflictingTerms,
     TradeRejection::ConflictingTermsHeld,
     TradeRejection::PaddedTradeId,
@@ -24,6 +25,7 @@ const CLAIMING_REJECTIONS: [TradeRejection; 8] = [
     TradeRejection::NoAgreement,
     TradeRejection::AgreementLimitExceeded,
     TradeRejection::Withdrawn,
+    TradeRejection::UnknownPredecessor,
     // Only for a date after the window.
     TradeRejection::DateOutsideWindow,
 ];
@@ -38,6 +40,8 @@ pub(crate) enum IdScope {
     BothParties,
     /// The answer says only whether the submitter has a trade with the id: see [`Claim::from_existence`].
     Existence,
+    /// The answer says whether the row's `after` is valid: see [`Claim::from_predecessor`].
+    Predecessor,
 }
 
 /// Where a row is in the history.
@@ -88,6 +92,28 @@ impl Claim {
         Self { key: split_key(key), terms_hash: 0, counterparty, ack, scope, origin }
     }
 
+    /// Claims that the submitter of `origin` has a trade with `key` and `counterparty`, which a batch after
+    /// `migration_batch` accepted, or that it has none. That batch takes the position of the terms.
+    pub(crate) fn from_predecessor(
+        (key, counterparty, migration_batch): (TradeKey, MemberId, BatchId),
+        has_trade: bool,
+        origin: RowOrigin,
+    ) -> Self {
+        let (terms_hash, scope) = (migration_batch.0, IdScope::Predecessor);
+        Self { terms_hash, counterparty, scope, ..Self::from_existence(key, has_trade, origin) }
+    }
+
+    /// A repeat must then have equal `terms` too.
+    #[inline]
+    pub(crate) fn with_optional_terms(self, terms: Option<&OptionalTerms>) -> Self {
+        let Some(OptionalTerms { settlement_date, kind, after, allows_partial }) = terms else {
+            return self;
+        };
+        let after = after.as_ref().map(|(date, trade_id)| (date.0, trade_id.as_bytes()));
+        let fields = (settlement_date.map(|it| it.0), *kind as u8, after, allows_partial);
+        Self { terms_hash: TERMS_HASHER.hash_one((self.terms_hash, fields)), ..self }
+    }
+
     #[inline]
     pub(crate) fn encode(&self) -> [u8; CLAIM_BYTES] {
         let (ack_kind, ack_value) = match self.ack {
@@ -117,9 +143,13 @@ impl Claim {
             1 => TradeAck::Duplicate(TradeNumber(ack_value)),
             _ => TradeAck::Rejected(CLAIMING_REJECTIONS[ack_value as usize]),
         };
-        let scope =
-            [IdScope::Network, IdScope::Submitter, IdScope::BothParties, IdScope::Existence]
-                [usize::from(kinds as u8)];
+        let scope = [
+            IdScope::Network,
+            IdScope::Submitter,
+            IdScope::BothParties,
+            IdScope::Existence,
+            IdScope::Predecessor,
+        ][usize::from(kinds as u8)];
         let origin =
             RowOrigin { batch_id: BatchId(batch), log_index, submitter: MemberId(submitter), row };
         Self {
@@ -177,6 +207,15 @@ impl AcceptedTrades {
                     ViolationKind::WrongIdLookup { member: submitter, item: row, has_trade }
                 }
             },
+            _ if scope == IdScope::Predecessor => {
+                let has_trade = find_trade(submitter).is_some_and(|trade| {
+                    trade.parties.contains(&counterparty) && trade.number.batch_id().0 > terms_hash
+                });
+                if has_trade == is_conflict(actual) {
+                    return Ok(());
+                }
+                ViolationKind::WrongPredecessor { submitter, row, has_trade }
+            }
             (None, TradeAck::Accepted(number)) => {
                 let parties = [submitter, counterparty];
                 let accepted = AcceptedTrade { number, terms_hash, parties };
@@ -209,11 +248,12 @@ fn split_key(key: TradeKey) -> [u64; 2] {
     [key.0 as u64, (key.0 >> 64) as u64]
 }
 
-/// The hash has a random key, so a member cannot construct different terms with the same one.
+/// It has a random key, so a member cannot construct different terms with the same hash.
+static TERMS_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
 #[inline]
 fn hash_terms(trade: &Trade) -> u64 {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     let [buyer, seller] = get_parties(trade).map(|party| u64::from(party.0));
     let names = buyer << 48 | seller << 32 | u64::from(trade.instrument.0);
-    HASHER.hash_one([names, trade.quantity, trade.amount])
+    TERMS_HASHER.hash_one([names, trade.quantity, trade.amount])
 }

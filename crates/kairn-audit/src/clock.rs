@@ -8,7 +8,7 @@ use kairn_protocol::{Capability, Genesis, PERMANENT_DATE, Parameters, Rules, Tra
 const DROP_DELAY_MS: u64 = 21_600_000;
 
 pub(crate) struct Clock {
-    time_ms: u64,
+    pub(crate) time_ms: u64,
     /// The date of the last `ReportDate`.
     pub(crate) reported_date: TradeDate,
     /// The oldest accepted trade date.
@@ -76,6 +76,10 @@ impl Clock {
         self.traded_dates.retain(|date| *date >= self.index_floor);
     }
 
+    pub(crate) fn get_date(&self) -> TradeDate {
+        TradeDate::from_time_ms(self.time_ms)
+    }
+
     /// Returns whether `date` is after the window, and has a trade from before a rewind.
     pub(crate) fn is_traded_future_date(&self, date: TradeDate) -> bool {
         date >= self.retention_floor
@@ -89,8 +93,7 @@ impl Clock {
     }
 
     pub(crate) fn is_date_in_window(&self, date: TradeDate) -> bool {
-        let tomorrow =
-            TradeDate::from_time_ms(self.time_ms).max(self.reported_date).0.saturating_add(1);
+        let tomorrow = self.get_date().max(self.reported_date).0.saturating_add(1);
         (self.retention_floor.0..=tomorrow).contains(&date.0)
     }
 }

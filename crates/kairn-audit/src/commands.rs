@@ -170,6 +170,7 @@ impl Auditor {
             Command::RequireMatch { trades } if rules.has(Capability::OrderedStreams) => {
                 self.require_matches(member, trades, streams)?
             }
+            Command::SplitTrades(requests) => return self.replay_splits(member, requests, streams),
             Command::InstructTrades(items) => {
                 return self.replay_instruction_items(member, decoded, items, streams, deferred);
             }
@@ -237,8 +238,12 @@ impl Auditor {
                 directory.remove_key(Principal::Replica(*replica));
             }
             Command::SetSchedule { first_close_ms } => {
-                self.schedule.set_next_close(*first_close_ms)
+                self.schedule.set_next_close(*first_close_ms);
+                let confirmed_ms = &mut self.business_time.confirmed_ms;
+                *confirmed_ms = (*first_close_ms).max(*confirmed_ms);
             }
+            Command::SetCalendar(days) => self.business_time.set_days(days, self.clock.get_date()),
+            Command::ConfirmTime { time_ms } => self.business_time.confirmed_ms = *time_ms,
             Command::SetPaused { is_paused } => self.replay_pause(*is_paused, streams)?,
             Command::SetGateway(info) => directory.set_key(Principal::Gateway(info.id), info.key),
             Command::RemoveGateway { gateway } => {

@@ -1,6 +1,8 @@
 //! The batches whose funding is open: their calls, their authorisations, and the cover that those give.
 
-use kairn_protocol::{AssetId, BatchAuthorisation, BatchId, Digest, Exclusion, MemberId};
+use kairn_protocol::{
+    AssetId, BatchAuthorisation, BatchId, BusinessDay, Digest, Exclusion, MemberId,
+};
 
 use crate::{Auditor, ViolationKind, violation::Check};
 
@@ -12,6 +14,7 @@ pub(crate) const NO_ROUND: u32 = u32::MAX;
 pub(crate) struct FundingBatch {
     pub(crate) batch_id: BatchId,
     pub(crate) close_time_ms: u64,
+    pub(crate) business_day: Option<BusinessDay>,
     /// One per member that was admitted before the freeze.
     pub(crate) calls: Vec<OpenCall>,
 }

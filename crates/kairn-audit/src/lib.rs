@@ -8,6 +8,7 @@
 mod account;
 mod agreements;
 mod auditor;
+mod calendar;
 mod chunk;
 mod claim;
 mod clock;

@@ -67,6 +67,8 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         | Command::RecoverKey { .. }
         | Command::SetParameters(_)
         | Command::SetSchedule { .. }
+        | Command::SetCalendar(_)
+        | Command::ConfirmTime { .. }
         | Command::SetPaused { .. }
         | Command::ActivateRules { .. } => vec![Subject::Setting(discriminant(command))],
         _ => Vec::new(),

@@ -35,23 +35,35 @@ impl Auditor {
         let close_time_ms =
             close_time_ms.ok_or(ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
         require(!self.schedule.is_paused, ViolationKind::Paused { step: "Freeze", batch_id })?;
+        if is_migration {
+            self.business_time.confirmed_ms = self.clock.time_ms;
+        }
         self.clock.apply_freeze(time_ms, &self.directory.parameters, rules);
         if is_migration {
             self.migrate_trades();
         }
+        let mut business_day = None;
         if rules.has(Capability::OrderedStreams) {
-            self.finish_collection();
+            business_day = self.business_time.apply_freeze(time_ms, &self.directory.parameters);
+            self.finish_collection(business_day);
         }
         self.collecting_batch = batch_id.next();
         if previous_rules != rules {
             let event = Event::RulesActivated { version: rules.version() };
             self.expect_broadcast("RulesActivated", &event, streams)?;
         }
+        if let Some(business_day) = business_day {
+            self.expect_broadcast(
+                "BatchDated",
+                &Event::BatchDated { batch_id, business_day },
+                streams,
+            )?;
+        }
 
         let (calls, digests): (Vec<_>, Vec<_>) =
             self.take_calls(batch_id, close_time_ms, streams)?.into_iter().unzip();
         match self.has_ordered_streams() {
-            true => self.check_calls(batch_id, &calls)?,
+            true => self.check_calls(batch_id, business_day, &calls)?,
             false => self.freeze_legacy_trades(batch_id, calls)?,
         }
         let calls = digests.into_iter().zip(&mut self.accounts).map(|(digest, account)| {
@@ -69,6 +81,7 @@ impl Auditor {
         self.funding_batches.push_back(FundingBatch {
             batch_id,
             close_time_ms,
+            business_day,
             calls: calls.collect(),
         });
         Ok(())
@@ -148,6 +161,7 @@ impl Auditor {
             .then(|| self.directory.compute_context(self.summary.history_epoch));
         find_mismatch(&[
             ("positions_digest", result.positions_digest == positions_digest),
+            ("business_day", result.business_day == batch.business_day),
             ("context", result.context == context),
             ("next_signers", result.next_signers == self.directory.list_next_signers(rules)),
         ])

@@ -4,8 +4,9 @@ use std::hash::BuildHasher;
 
 use hashbrown::DefaultHashBuilder;
 use kairn_protocol::{
-    AgreementLimit, AssetId, MemberId, Trade, TradeDate, TradeId, TradeKey, TradeRejection,
-    TradeTerms, limits::MAX_AMOUNT,
+    AgreementLimit, AssetId, MemberId, OptionalTerms, Trade, TradeDate, TradeId, TradeKey,
+    TradeKind, TradeRejection, TradeTerms,
+    limits::{MAX_AMOUNT, MAX_SETTLEMENT_DAYS},
 };
 
 use crate::{Auditor, agreements::AgreementParties, parties::get_parties};
@@ -33,15 +34,23 @@ impl Auditor {
         &self,
         submitter: MemberId,
         terms: &TradeTerms,
+        kind: TradeKind,
     ) -> Option<TradeRejection> {
+        let (is_free, is_payment) = (kind == TradeKind::Free, kind == TradeKind::Payment);
+        let is_cash_only = terms.instrument == AssetId::CASH && terms.quantity == 0;
         let is_listed =
             terms.instrument != AssetId::CASH && self.directory.has_asset(terms.instrument);
         find_failed_condition([
             (self.directory.has_member(terms.counterparty), TradeRejection::UnknownMember),
             (terms.counterparty != submitter, TradeRejection::SelfTrade),
-            (is_listed, TradeRejection::UnknownInstrument),
-            ((1..=MAX_AMOUNT).contains(&terms.quantity), TradeRejection::InvalidQuantity),
-            ((1..=MAX_AMOUNT).contains(&terms.amount), TradeRejection::InvalidAmount),
+            (!is_payment || is_cash_only, TradeRejection::SecuritiesNotAllowed),
+            (is_payment || is_listed, TradeRejection::UnknownInstrument),
+            (
+                is_payment || (1..=MAX_AMOUNT).contains(&terms.quantity),
+                TradeRejection::InvalidQuantity,
+            ),
+            (!is_free || terms.amount == 0, TradeRejection::AmountNotAllowed),
+            (is_free || (1..=MAX_AMOUNT).contains(&terms.amount), TradeRejection::InvalidAmount),
         ])
     }
 
@@ -87,6 +96,15 @@ impl Auditor {
             hasher.add_trade(trade.number, trade_date, trade_id, &trade.to_terms(party));
         }
     }
+}
+
+pub(crate) fn find_date_defect(
+    trade_date: TradeDate,
+    terms: &OptionalTerms,
+) -> Option<TradeRejection> {
+    let day_count = terms.settlement_date?.0.checked_sub(trade_date.0);
+    let is_valid = day_count.is_some_and(|count| count <= MAX_SETTLEMENT_DAYS);
+    (!is_valid).then_some(TradeRejection::InvalidSettlementDate)
 }
 
 /// Returns whether a row that gets `rejection` during a recovery needs a match when it is accepted later.

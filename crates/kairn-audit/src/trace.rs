@@ -1,8 +1,11 @@
 //! The history of one trade id, collected while the audit passes over it.
 
+use std::collections::BTreeMap;
+
 use kairn_protocol::{
-    BatchId, BatchReport, Certificate, Digest, Instruction, LogIndex, MemberId, PublicKey,
-    RollReason, Signature, Trade, TradeAck, TradeDate, TradeId, TradeNumber,
+    BatchId, BatchReport, Certificate, Digest, Instruction, LogIndex, MemberId, OptionalTerms,
+    PublicKey, RollReason, Signature, SplitChild, Trade, TradeAck, TradeDate, TradeId, TradeKind,
+    TradeNumber, TradeSplit,
 };
 use serde::Serialize;
 
@@ -30,6 +33,11 @@ pub enum TradeStep {
     MatchChanged {
         is_matched: bool,
     },
+    /// The later steps of the two children are in the trace too.
+    Split {
+        children: [SplitChild; 2],
+    },
+    CancelledWithPredecessor,
     Frozen {
         batch_id: BatchId,
     },
@@ -70,6 +78,9 @@ pub struct Submission {
     pub isin: String,
     pub quantity: u64,
     pub amount: u64,
+    /// The terms that differ from a plain trade's, by the names of their columns.
+    #[serde(flatten)]
+    pub optional_terms: BTreeMap<&'static str, String>,
     pub ack: TradeAck,
     pub sequence: u64,
     /// The digest of the whole group, which `signature` signs with `key`.
@@ -81,7 +92,7 @@ pub struct Submission {
 #[derive(Default)]
 pub(crate) struct Trace {
     pub(crate) trade_id: Option<TradeId>,
-    /// The trades accepted under `trade_id`: at most one per trade date and party.
+    /// The trades accepted under `trade_id`: at most one per trade date and party, and their descendants.
     numbers: Vec<TradeNumber>,
     pub(crate) entries: Vec<TraceEntry>,
 }
@@ -109,6 +120,18 @@ impl Trace {
         }
     }
 
+    /// The children of a traced trade are traced too.
+    pub(crate) fn record_split(
+        &mut self,
+        log_index: LogIndex,
+        TradeSplit { parent, children }: TradeSplit,
+    ) {
+        self.record_trade(log_index, parent, || TradeStep::Split { children });
+        if self.numbers.contains(&parent) {
+            self.numbers.extend(children.map(|child| child.number));
+        }
+    }
+
     /// Records the step that `find_step` returns for each traced trade, if any.
     pub(crate) fn record_trades(
         &mut self,
@@ -121,11 +144,23 @@ impl Trace {
     }
 }
 
+fn name_terms(terms: &OptionalTerms) -> BTreeMap<&'static str, String> {
+    let kind = (terms.kind != TradeKind::Dvp).then(|| format!("{:?}", terms.kind).to_lowercase());
+    let fields = [
+        ("settlement_date", terms.settlement_date.map(|date| date.to_string())),
+        ("kind", kind),
+        ("after", terms.after.map(|(_, trade_id)| trade_id.to_string())),
+        ("after_trade_date", terms.after.map(|(date, _)| date.to_string())),
+        ("allows_partial", terms.allows_partial.then(|| true.to_string())),
+    ];
+    fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+}
+
 impl Auditor {
     pub(crate) fn trace_submission(
         &mut self,
         trade_date: TradeDate,
-        (submitter, trade): (MemberId, &Trade),
+        (submitter, trade, optional_terms): (MemberId, &Trade, Option<&OptionalTerms>),
         ack: TradeAck,
         decoded: &DecodedCommand,
     ) {
@@ -142,6 +177,7 @@ impl Auditor {
             isin: to_name(directory.assets.get(trade.instrument.to_index()).map(|(isin, _)| isin)),
             quantity: trade.quantity,
             amount: trade.amount,
+            optional_terms: optional_terms.map(name_terms).unwrap_or_default(),
             ack,
             sequence: command.sequence,
             command_digest: command.compute_digest(self.chain.network_id),

@@ -176,6 +176,7 @@ impl Auditor {
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } => validate_item_count(trades.len()),
             Command::InstructTrades(items) => validate_item_count(items.len()),
+            Command::SplitTrades(requests) => self.validate_splits(requests),
             Command::SetDefaultAgreement(limit) => validate_limit(*limit),
             Command::SubmitRows(group) => {
                 require_rule(is_in_trade_stream(sequence), "it is in the control stream")?;
@@ -228,7 +229,11 @@ impl Auditor {
             Command::SetParameters(parameters) => {
                 require_rule(parameters.batch_interval_ms > 0, "batch_interval_ms is 0")
             }
+            Command::SetCalendar(days) => {
+                self.business_time.validate_days(days, self.clock.get_date())
+            }
             Command::RemoveReplica { .. }
+            | Command::ConfirmTime { .. }
             | Command::SetSchedule { .. }
             | Command::SetPaused { .. }
             | Command::AllowWithdrawals

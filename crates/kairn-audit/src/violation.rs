@@ -53,6 +53,10 @@ pub enum ViolationKind {
         "item {item} of a command of member {member} got an answer that contradicts has_trade = {has_trade} for its id"
     )]
     WrongIdLookup { member: MemberId, item: usize, has_trade: bool },
+    #[error(
+        "row {row} of a group of member {submitter} got an answer that contradicts has_trade = {has_trade} for its after"
+    )]
+    WrongPredecessor { submitter: MemberId, row: usize, has_trade: bool },
     #[error("{signer} used sequence {sequence}, but the next of its stream is {expected}")]
     WrongStreamOrder { signer: Principal, sequence: u64, expected: u64 },
     #[error("member {0} was short, but was not excluded in that round")]
@@ -168,6 +172,7 @@ impl ViolationKind {
             | Self::FalseRepeat { .. }
             | Self::WrongRowResult { .. }
             | Self::WrongIdLookup { .. }
+            | Self::WrongPredecessor { .. }
             | Self::WrongStreamOrder { .. }
             | Self::MissingExclusion(_)
             | Self::WrongBlocker(_)

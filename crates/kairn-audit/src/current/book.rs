@@ -1,24 +1,27 @@
-//! The unsettled trades, and which of them are eligible.
+//! The unsettled trades, and the batch or the backlog that each is in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, Deferral, Event, MemberId, RollReason, Trade, TradeKey, TradeNumber,
-    limits::MAX_MARKED_IDS,
+    BatchId, Deferral, MemberId, OptionalTerms, RollReason, TermsDigest, Trade, TradeDate,
+    TradeNumber, limits::MAX_MARKED_IDS,
 };
 
 use super::{
     PartyRecord,
     backlog::{Backlog, Blocker},
+    links::Links,
+    splits::Family,
 };
 use crate::{
     Auditor,
     agreements::AgreementParties,
-    chunk::Streams,
     parties::get_parties,
     row_rules::{DatedId, IdHash, IdHasher},
-    violation::Check,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,6 +29,8 @@ pub(crate) enum TradeIdentity {
     Exact(DatedId),
     /// The trade was accepted before rules 6.
     Migrated(IdHash),
+    /// A split created the trade, so only its number finds it.
+    Child,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,8 +44,20 @@ pub(crate) enum TradeState {
     Selected,
 }
 
+/// The number and the terms of the submitted trade from which a child descends.
+#[derive(Clone, Copy)]
+pub(crate) struct Descent {
+    pub(super) root: TradeNumber,
+    pub(super) terms: TermsDigest,
+}
+
+#[derive(Clone)]
 pub(crate) struct BookTrade {
     pub(crate) trade: Trade,
+    pub(crate) optional_terms: Option<Arc<OptionalTerms>>,
+    pub(crate) descent: Option<Box<Descent>>,
+    pub(crate) is_split: bool,
+    pub(crate) awaits_predecessor: bool,
     pub(crate) submitter: MemberId,
     pub(crate) identity: TradeIdentity,
     pub(crate) is_unmatched: bool,
@@ -55,9 +72,37 @@ pub(crate) struct BookTrade {
 
 impl BookTrade {
     pub(crate) fn new(trade: Trade, submitter: MemberId, identity: TradeIdentity) -> Self {
-        let (state, age, records, parking_reasons) = (TradeState::Parked, None, None, None);
-        let is_unmatched = false;
-        Self { trade, submitter, identity, is_unmatched, records, state, age, parking_reasons }
+        Self {
+            trade,
+            optional_terms: None,
+            descent: None,
+            is_split: false,
+            awaits_predecessor: false,
+            submitter,
+            identity,
+            is_unmatched: false,
+            records: None,
+            state: TradeState::Parked,
+            age: None,
+            parking_reasons: None,
+        }
+    }
+
+    pub(super) fn get_settlement_date(&self) -> Option<TradeDate> {
+        self.optional_terms.as_ref()?.settlement_date
+    }
+
+    /// Returns the number of the submitted trade, which is this one unless it is a child.
+    pub(super) fn get_root(&self) -> TradeNumber {
+        self.descent.as_ref().map_or(self.trade.number, |descent| descent.root)
+    }
+
+    /// Returns the digest of the submitted trade's terms.
+    pub(super) fn compute_terms_digest(&self) -> TermsDigest {
+        match &self.descent {
+            Some(descent) => descent.terms,
+            None => self.trade.compute_terms_digest(self.optional_terms.as_deref()),
+        }
     }
 
     pub(super) fn get_agreement(&self) -> AgreementParties {
@@ -70,9 +115,9 @@ impl BookTrade {
 
     /// Returns, by party index, whether the party holds the trade.
     pub(super) fn list_holds(&self) -> [bool; 2] {
-        self.records
-            .as_ref()
-            .map_or([false; 2], |it| it.map(|record| record.is_holding(&self.trade)))
+        self.records.as_ref().map_or([false; 2], |it| {
+            it.map(|record| record.is_holding(|| self.compute_terms_digest()))
+        })
     }
 }
 
@@ -87,8 +132,9 @@ pub(crate) struct IdRecord {
 /// A batch that is collecting or funding.
 #[derive(Default)]
 pub(super) struct OpenTrades {
-    is_frozen: bool,
-    pub(super) accepted_count: u32,
+    pub(super) is_frozen: bool,
+    /// Two numbers of each rejected split belong to no trade.
+    pub(super) number_count: u32,
     /// The trades that have joined it, and that an earlier batch accepted.
     pub(super) earlier: BTreeSet<TradeNumber>,
 }
@@ -96,7 +142,7 @@ pub(super) struct OpenTrades {
 /// The trades that the batch whose funding has closed makes final, or lists as rolled.
 #[derive(Default)]
 pub(super) struct ClosedTrades {
-    pub(super) accepted_count: u32,
+    pub(super) number_count: u32,
     pub(super) settled: Vec<TradeNumber>,
     pub(super) cancelled: Vec<TradeNumber>,
     /// With the reasons, by party index.
@@ -109,11 +155,22 @@ pub(crate) struct Book {
     /// Each of `trades`, under both of its parties.
     numbers: HashMap<(TradeIdentity, MemberId), TradeNumber>,
     pub(crate) migrated_id_hasher: Option<IdHasher>,
+    /// The last batch that collected under earlier rules.
+    pub(crate) migration_batch: BatchId,
     pub(super) batches: BTreeMap<BatchId, OpenTrades>,
     pub(super) backlog: Backlog,
     pub(super) closed: ClosedTrades,
-    /// The cancelled trades that no statement has listed as such.
-    pub(super) cancelled: BTreeSet<TradeNumber>,
+    /// The cancelled and the split trades that no statement has listed as such, after the first batch that may.
+    pub(super) cancelled: BTreeSet<(BatchId, TradeNumber)>,
+    /// The trades that an open batch evaluates again once their date is due. Some may have changed since.
+    pub(super) opening_trades: BTreeMap<TradeDate, Vec<TradeNumber>>,
+    /// Whether no trade can join the collecting batch.
+    pub(super) is_closed: bool,
+    pub(super) links: Links,
+    /// By submitted trade.
+    pub(super) families: HashMap<TradeNumber, Family>,
+    /// Those of the last accepted trade that had any. A day's trades mostly have equal ones.
+    last_terms: Arc<OptionalTerms>,
     pub(crate) id_records: HashMap<MemberId, BTreeMap<DatedId, IdRecord>>,
     /// By submitter: the sequence of its last group with a deferred row, by counterparty, or under `None`
     /// for all of them.
@@ -121,7 +178,7 @@ pub(crate) struct Book {
     /// The members that have not reported the rules since their activation.
     pub(crate) outdated_members: BTreeSet<MemberId>,
     /// Whether a member has become available since the last `Freeze`.
-    has_new_available_member: bool,
+    pub(super) has_new_available_member: bool,
 }
 
 impl Book {
@@ -138,12 +195,18 @@ impl Book {
         self.trades.get_mut(&number).expect("the trade is unsettled")
     }
 
-    pub(super) fn remove_trade(&mut self, number: TradeNumber) -> BookTrade {
+    pub(super) fn share_terms(&mut self, terms: &OptionalTerms) -> Arc<OptionalTerms> {
+        if *self.last_terms != *terms {
+            self.last_terms = Arc::new(*terms);
+        }
+        self.last_terms.clone()
+    }
+
+    pub(super) fn remove_trade(&mut self, number: TradeNumber) {
         let removed = self.trades.remove(&number).expect("the trade is unsettled");
         for party in get_parties(&removed.trade) {
             self.numbers.remove(&(removed.identity, party));
         }
-        removed
     }
 
     /// Returns `None` if `member` has no room for another record.
@@ -159,9 +222,9 @@ impl Book {
 
     /// Returns the trades that `batch_id` accepted or that have joined it, in ascending order of number.
     pub(super) fn iter_batch(&self, batch_id: BatchId) -> impl Iterator<Item = &BookTrade> {
-        let OpenTrades { accepted_count, earlier, .. } = &self.batches[&batch_id];
-        let accepted = (0..*accepted_count).map(move |index| TradeNumber::new(batch_id, index));
-        earlier.iter().copied().chain(accepted).map(|number| &self.trades[&number])
+        let OpenTrades { number_count, earlier, .. } = &self.batches[&batch_id];
+        let accepted = (0..*number_count).map(move |index| TradeNumber::new(batch_id, index));
+        earlier.iter().copied().chain(accepted).filter_map(|number| self.trades.get(&number))
     }
 
     pub(super) fn set_state(&mut self, number: TradeNumber, state: TradeState) {
@@ -190,95 +253,25 @@ impl Book {
 }
 
 impl Auditor {
-    pub(crate) fn is_available(&self, member: MemberId) -> bool {
-        !self.directory.suspended_members.contains(&member)
-            && !self.book.outdated_members.contains(&member)
-    }
-
     pub(super) fn get_next_number(&self) -> TradeNumber {
         let batch = self.book.batches.get(&self.collecting_batch);
-        TradeNumber::new(self.collecting_batch, batch.map_or(0, |batch| batch.accepted_count))
+        TradeNumber::new(self.collecting_batch, batch.map_or(0, |batch| batch.number_count))
     }
 
     /// A trade of the collecting batch must have its next number.
     pub(crate) fn insert_trade(&mut self, entry: BookTrade) {
         let number = entry.trade.number;
         if number.batch_id() == self.collecting_batch {
-            self.book.batches.entry(self.collecting_batch).or_default().accepted_count += 1;
+            self.book.batches.entry(self.collecting_batch).or_default().number_count += 1;
+        }
+        if entry.identity != TradeIdentity::Child {
+            let keys = get_parties(&entry.trade).map(|party| (entry.identity, party));
+            self.book.numbers.extend(keys.map(|key| (key, number)));
         }
         self.book
-            .numbers
-            .extend(get_parties(&entry.trade).map(|it| ((entry.identity, it), number)));
-        self.book.cancelled.extend(entry.is_cancelled().then_some(number));
+            .cancelled
+            .extend(entry.is_cancelled().then(|| (number.batch_id().next(), number)));
         self.book.trades.insert(number, entry);
         self.update_eligibility(number);
-    }
-
-    /// Returns, by party index, why the trade is not eligible.
-    fn find_parking_reasons(&self, entry: &BookTrade) -> Option<[RollReason; 2]> {
-        use RollReason::*;
-        let (parties, holds) = (get_parties(&entry.trade), entry.list_holds());
-        if entry.is_cancelled() {
-            Some([Cancelling; 2])
-        } else if holds.contains(&true) {
-            Some(holds.map(|is_own| if is_own { OwnHold } else { CounterpartyHold }))
-        } else if entry.is_unmatched {
-            Some(
-                parties.map(|it| {
-                    if it == entry.submitter { CounterpartyUnmatched } else { OwnUnmatched }
-                }),
-            )
-        } else {
-            parties.iter().any(|party| !self.is_available(*party)).then_some([Suspended; 2])
-        }
-    }
-
-    /// Parks a trade that is not selected, or lets it join the collecting batch. Call it after each change.
-    pub(super) fn update_eligibility(&mut self, number: TradeNumber) {
-        let entry = &self.book.trades[&number];
-        if let reasons @ Some(_) = self.find_parking_reasons(entry) {
-            self.book.get_trade_mut(number).parking_reasons = reasons;
-            self.book.set_state(number, TradeState::Parked);
-        } else if entry.state == TradeState::Parked {
-            self.book.set_state(number, TradeState::Joined(self.collecting_batch));
-        }
-    }
-
-    fn update_trades(&mut self, is_affected: impl Fn(&BookTrade) -> bool) {
-        let affected = self.book.trades.values().filter(|entry| is_affected(entry));
-        let numbers: Vec<_> = affected.map(|entry| entry.trade.number).collect();
-        numbers.into_iter().for_each(|number| self.update_eligibility(number));
-    }
-
-    /// Follows a change of [`Self::is_available`].
-    pub(crate) fn replay_availability_change(
-        &mut self,
-        member: MemberId,
-        streams: &mut Streams,
-    ) -> Check {
-        let is_available = self.is_available(member);
-        if is_available {
-            self.book.has_new_available_member = true;
-        } else {
-            self.update_trades(|entry| {
-                matches!(entry.state, TradeState::Joined(_) | TradeState::Waiting(_))
-                    && get_parties(&entry.trade).contains(&member)
-            });
-        }
-        let event = Event::AvailabilityChanged { member, is_available };
-        self.expect_broadcast("AvailabilityChanged", &event, streams)
-    }
-
-    /// Precedes the `Freeze` of the collecting batch, after the clock has moved.
-    pub(crate) fn finish_collection(&mut self) {
-        if std::mem::take(&mut self.book.has_new_available_member) {
-            self.update_trades(|entry| entry.state == TradeState::Parked);
-        }
-        self.book.batches.entry(self.collecting_batch).or_default().is_frozen = true;
-        let first_id = (self.clock.index_floor, TradeKey(0));
-        self.book
-            .id_records
-            .values_mut()
-            .for_each(|records| *records = records.split_off(&first_id));
     }
 }

@@ -1,6 +1,8 @@
 //! Recomputes the lists and the positions of each funding call.
 
-use kairn_protocol::{AssetId, BatchId, CarriedTrades, FundingCall, Trade, TradeNumberSet};
+use kairn_protocol::{
+    AssetId, BatchId, BusinessDay, CarriedTrades, FundingCall, Trade, TradeNumberSet,
+};
 
 use super::book::TradeState;
 use crate::{
@@ -22,7 +24,12 @@ struct CalledTrades {
 
 impl Auditor {
     /// `calls` are those of `batch_id`, by member. The batch must not be among the funding ones yet.
-    pub(crate) fn check_calls(&mut self, batch_id: BatchId, calls: &[FundingCall]) -> Check {
+    pub(crate) fn check_calls(
+        &mut self,
+        batch_id: BatchId,
+        business_day: Option<BusinessDay>,
+        calls: &[FundingCall],
+    ) -> Check {
         let mut called = vec![CalledTrades::default(); calls.len()];
         for entry in self.book.iter_batch(batch_id) {
             for party in get_parties(&entry.trade) {
@@ -50,11 +57,13 @@ impl Auditor {
             let edges = self.book.backlog.list_legs(member, &joined, Some(AssetId::CASH));
             let worst_case: u128 =
                 edges.into_iter().map(|(_, debit)| debit.max(0).unsigned_abs()).sum();
+            let is_open = business_day.is_none_or(|day| day.is_open);
+            let worst_case = if is_open { worst_case + earlier_purchases } else { 0 };
             find_mismatch(&[
                 ("retried", call.retried == retried),
                 ("carried", call.carried == carried),
                 ("positions", call.positions == net_trades(member, joined.iter())),
-                ("worst_case_cash", call.worst_case_cash == worst_case + earlier_purchases),
+                ("worst_case_cash", call.worst_case_cash == worst_case),
             ])
             .map_err(|field| ViolationKind::WrongFundingCall { member, field })
         })?;

@@ -97,6 +97,12 @@ impl Auditor {
                     .open_statement(streams.peek_last_event(member.into()))
             })?;
         let decisions = self.decide_trades(batch_id, &statements)?;
+        let is_open = batch.business_day.is_none_or(|day| day.is_open);
+        if !is_open {
+            let decided = decisions.iter().find(|it| !matches!(it.outcome, TradeOutcome::Omitted));
+            decided.map_or(Ok(()), |it| Err(ViolationKind::WrongWithholding(it.trade.number)))?;
+            require(report.exclusions.is_empty(), ViolationKind::WrongReport("exclusions"))?;
+        }
         let settled = decisions.iter().filter(|it| matches!(it.outcome, TradeOutcome::Settled));
         let settled: Vec<_> = settled.map(|decision| decision.trade).collect();
         let jobs = iter_member_ids(member_count).zip(&mut statements);
@@ -112,8 +118,10 @@ impl Auditor {
         let joined =
             self.book.iter_batch(batch_id).filter(|it| it.state == TradeState::Joined(batch_id));
         let joined: Vec<_> = joined.map(|entry| entry.trade).collect();
-        let (waiting_count, waiting_value) =
-            (self.book.backlog.trade_count, self.book.backlog.value);
+        let (waiting_count, waiting_value) = match is_open {
+            true => (self.book.backlog.trade_count, self.book.backlog.value),
+            false => (0, 0),
+        };
         let trade_count = joined.len() as u64 + waiting_count;
         // If all trades settle within their cover, nobody was short.
         let joined_by_party = (settled.len() as u64 != trade_count
@@ -131,12 +139,13 @@ impl Auditor {
         let sum_amounts =
             |trades: &[Trade]| trades.iter().map(|it| u128::from(it.amount)).sum::<u128>();
         let backlog_count = self.accounts.iter().map(|it| it.backlog.trade_count).sum::<u64>() / 2;
+        let rolled_count = if is_open { self.book.backlog.trade_count } else { 0 };
         let counts = &report.counts;
         find_mismatch(&[
             ("trade_count", counts.trade_count == trade_count),
             ("retried_count", counts.retried_count == waiting_count),
             ("settled_count", counts.settled_count == settled.len() as u64),
-            ("rolled_count", counts.rolled_count == self.book.backlog.trade_count),
+            ("rolled_count", counts.rolled_count == rolled_count),
             ("cancelled_count", counts.cancelled_count == cancelled.len() as u64),
             ("transfer_count", counts.transfer_count == count_transfers(&movements)),
             ("excluded_count", counts.excluded_count == report.exclusions.len() as u64),
@@ -209,13 +218,13 @@ impl Auditor {
                 i64::from(reasons.is_some()) - i64::from(number.batch_id() < batch_id),
             );
         }
-        closed.cancelled =
-            self.book.cancelled.extract_if(..TradeNumber::new(batch_id, 0), |_| true).collect();
+        let ended = self.book.cancelled.extract_if(..(batch_id.next(), TradeNumber(0)), |_| true);
+        closed.cancelled = ended.map(|(_, number)| number).collect();
+        closed.cancelled.sort_unstable();
         let cancelled: Vec<_> =
             closed.cancelled.iter().map(|number| self.book.trades[number].trade).collect();
         cancelled.iter().for_each(|trade| self.update_summaries(trade, -1));
-        closed.accepted_count =
-            self.book.batches.remove(&batch_id).map_or(0, |it| it.accepted_count);
+        closed.number_count = self.book.batches.remove(&batch_id).map_or(0, |it| it.number_count);
         self.book.closed = closed;
         cancelled
     }
@@ -244,12 +253,12 @@ impl Auditor {
 
     /// Forgets the trades that the closed batch makes final.
     pub(crate) fn settle_trades(&mut self, report: &BatchReport) -> BatchSummary {
-        let ClosedTrades { accepted_count, settled, cancelled, rolled } =
+        let ClosedTrades { number_count, settled, cancelled, rolled } =
             std::mem::take(&mut self.book.closed);
         let mut summary = BatchSummary::new(report.clone());
         let (batch_id, log_index) = (summary.batch_id, self.log_position.0);
-        for index in 0..accepted_count {
-            let entry = &self.book.trades[&TradeNumber::new(batch_id, index)];
+        let numbers = (0..number_count).map(|index| TradeNumber::new(batch_id, index));
+        for entry in numbers.filter_map(|number| self.book.trades.get(&number)) {
             summary.count_new_trade(entry.trade.amount, entry.state == TradeState::Selected);
         }
         self.trace.record_trades(log_index, |number| {
@@ -257,11 +266,15 @@ impl Auditor {
             Some(TradeStep::Rolled { batch_id, buyer_reason, seller_reason })
         });
         for &number in settled.iter().chain(&cancelled) {
-            let entry = self.book.remove_trade(number);
-            self.agreements.remove_trade(entry.get_agreement(), entry.trade.amount);
-            self.trace.record_trade(log_index, number, || {
-                TradeStep::build_settled(report, entry.is_cancelled())
-            });
+            let entry = &self.book.trades[&number];
+            if !entry.is_split {
+                self.agreements.remove_trade(entry.get_agreement(), entry.trade.amount);
+                self.trace.record_trade(log_index, number, || {
+                    TradeStep::build_settled(report, entry.is_cancelled())
+                });
+            }
+            let root = self.book.finish_trade(number);
+            self.release_successors(root);
         }
         self.summary.settled += (settled.len() + cancelled.len()) as u64;
         self.summary.cancelled += cancelled.len() as u64;

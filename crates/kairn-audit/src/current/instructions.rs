@@ -1,8 +1,8 @@
 //! Holds, releases, disputes, cancellations and matches of the trades in the book.
 
 use kairn_protocol::{
-    Event, Instruction, InstructionOutcome, MemberId, Outcome, Receipt, Trade, TradeInstruction,
-    TradeNumber, TradeReference,
+    Event, Instruction, InstructionOutcome, MemberId, Outcome, Receipt, RequestVersion, Trade,
+    TradeInstruction, TradeNumber, TradeReference,
 };
 
 use super::book::{BookTrade, TradeState};
@@ -28,6 +28,10 @@ pub(super) struct Notices {
 }
 
 impl Notices {
+    pub(super) fn push_event(&mut self, member: MemberId, name: &'static str, event: Event) {
+        self.events.push((member, name, event));
+    }
+
     pub(super) fn push_own_hold(
         &mut self,
         party: MemberId,
@@ -138,7 +142,31 @@ impl Auditor {
         }
     }
 
+    /// An instruction for a split trade applies to each of its parts.
     pub(super) fn instruct_trade(
+        &mut self,
+        origin @ (party, version): RequestOrigin,
+        number: TradeNumber,
+        instruction: TradeInstruction,
+        notices: &mut Notices,
+    ) -> InstructionOutcome {
+        use InstructionOutcome::*;
+        if !self.find_instructable_trade(party, number).is_ok_and(|entry| entry.is_split) {
+            return self.instruct_part(origin, number, instruction, notices);
+        }
+        let outcomes = Vec::from_iter(self.book.list_parts(number).into_iter().map(|trade| {
+            let outcome = self.instruct_part(origin, trade, instruction, notices);
+            let version = RequestVersion(version);
+            let event = Event::ChildInstructed { trade, instruction, version, outcome };
+            notices.push_event(party, "ChildInstructed", event);
+            std::mem::discriminant(&outcome)
+        }));
+        let ranked = [Applied(number), Cancelled(number), Superseded, NotDisputable, Reserved];
+        let mut ranked = ranked.into_iter();
+        ranked.find(|it| outcomes.contains(&std::mem::discriminant(it))).unwrap_or(NotPending)
+    }
+
+    fn instruct_part(
         &mut self,
         (party, version): RequestOrigin,
         number: TradeNumber,
@@ -165,10 +193,11 @@ impl Auditor {
         records[1 - index].has_cancel |=
             is_cancel && entry.is_unmatched && party == entry.submitter;
         let (after, is_cancelled) = (records[index], entry.is_cancelled());
-        self.book.cancelled.extend(is_cancelled.then_some(number));
+        let digest = entry.compute_terms_digest();
+        let terms = || digest;
         self.update_eligibility(number);
 
-        let change = match (before.is_holding(&trade), after.is_holding(&trade)) {
+        let change = match (before.is_holding(terms), after.is_holding(terms)) {
             _ if after.has_cancel != before.has_cancel || is_cancelled => Some(Instruction::Cancel),
             (false, true) => Some(Instruction::Hold),
             (true, false) => Some(Instruction::Release),
@@ -177,9 +206,12 @@ impl Auditor {
         if let Some(change) = change {
             self.tell_counterparty(party, &trade, change, notices);
         }
+        if is_cancelled {
+            self.propagate_cancellation(number, notices);
+        }
         let has_effect = match instruction {
-            TradeInstruction::Release { .. } => !after.is_holding(&trade),
-            TradeInstruction::Dispute => after.is_disputing(&trade),
+            TradeInstruction::Release { .. } => !after.is_holding(terms),
+            TradeInstruction::Dispute => after.is_disputing(terms),
             TradeInstruction::Hold | TradeInstruction::Cancel => is_latest,
         };
         match (is_cancelled, has_effect) {
@@ -227,7 +259,7 @@ impl Auditor {
         streams: &mut Streams,
     ) -> Check {
         let mut notices = Notices::default();
-        for &number in numbers {
+        for number in Vec::from_iter(numbers.iter().flat_map(|it| self.book.list_parts(*it))) {
             if let Ok(entry) = self.find_instructable_trade(party, number)
                 && !(entry.is_unmatched || entry.is_cancelled() || entry.submitter == party)
             {

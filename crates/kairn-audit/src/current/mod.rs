@@ -4,11 +4,14 @@ mod backlog;
 mod book;
 mod calls;
 mod close;
+mod eligibility;
 mod instructions;
+mod links;
 mod priority;
 mod record;
 mod rows;
 mod selection;
+mod splits;
 
 pub(crate) use self::{
     book::{Book, BookTrade, IdRecord, TradeIdentity},

@@ -100,7 +100,8 @@ impl Selection<'_> {
         let get_position = |trade: &Trade| (trade.seller, trade.instrument);
         let backlog = &self.auditor.book.backlog;
         let displaceable = self.settled.iter().filter(|trade| {
-            backlog.iter_blocked(get_position(trade), i128::MAX).next().is_some()
+            trade.instrument != AssetId::CASH
+                && backlog.iter_blocked(get_position(trade), i128::MAX).next().is_some()
                 && !self.is_between_survivors(trade)
                 && !self.is_overdue_payable(trade)
                 && self.get_slack((trade.buyer, trade.instrument)) >= trade.quantity.into()

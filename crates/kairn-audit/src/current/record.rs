@@ -1,6 +1,6 @@
 //! What one party has asked for one trade. The result does not depend on the order of the requests.
 
-use kairn_protocol::{TermsDigest, Trade, TradeInstruction};
+use kairn_protocol::{TermsDigest, TradeInstruction};
 
 /// Each optional field has the highest version of its kind of request.
 #[derive(Clone, Copy, Default)]
@@ -45,18 +45,18 @@ impl PartyRecord {
         self.hold.is_some() && self.hold >= self.release
     }
 
-    /// A dispute lasts until a later release names the terms of `trade`.
-    pub(super) fn is_disputing(&self, trade: &Trade) -> bool {
+    /// A dispute lasts until a later release names the terms that `compute_terms` returns.
+    pub(super) fn is_disputing(&self, compute_terms: impl FnOnce() -> TermsDigest) -> bool {
         match (self.dispute, self.acceptance) {
             (None, _) => false,
             (Some(_), None) => true,
             (Some(dispute), Some((version, terms))) => {
-                version <= dispute || terms != trade.compute_terms_digest(None)
+                version <= dispute || terms != compute_terms()
             }
         }
     }
 
-    pub(super) fn is_holding(&self, trade: &Trade) -> bool {
-        self.has_hold() || self.is_disputing(trade)
+    pub(super) fn is_holding(&self, compute_terms: impl FnOnce() -> TermsDigest) -> bool {
+        self.has_hold() || self.is_disputing(compute_terms)
     }
 }

@@ -4,22 +4,23 @@
 
 use kairn_protocol::{
     AgreementMode, Deferral, Event, Instruction, InstructionOutcome, MatchDigest, MemberId,
-    NodeEpoch, Outcome, Receipt, Row, RowGroup, RowResult, SubmissionNotice, TermsRow, Trade,
-    TradeAck, TradeId, TradeInstruction, TradeNumber, TradeRejection,
+    NodeEpoch, OptionalTerms, Outcome, Receipt, Row, RowGroup, RowResult, Side, SubmissionNotice,
+    TermsRow, Trade, TradeAck, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
 };
 
-use super::{BookTrade, TradeIdentity, instructions::Notices};
+use super::{BookTrade, TradeIdentity, instructions::Notices, links::Predecessor};
 use crate::{
     Auditor, TradeStep, ViolationKind,
     chunk::{DecodedCommand, Streams},
     claim::{Claim, IdScope},
     deferred::DeferredChecks,
     parties::get_parties,
-    row_rules::{DatedId, is_padded, is_retried_after_recovery},
+    row_rules::{DatedId, find_date_defect, is_padded, is_retried_after_recovery},
     violation::{Check, require},
 };
 
 const CONFLICT: RowResult = RowResult::Rejected(TradeRejection::ConflictingTerms);
+const UNKNOWN_PREDECESSOR: RowResult = RowResult::Rejected(TradeRejection::UnknownPredecessor);
 const OUTSIDE_WINDOW: RowResult = RowResult::Rejected(TradeRejection::DateOutsideWindow);
 
 /// A row with a valid id, and its terms.
@@ -34,6 +35,26 @@ struct SubmittedRow<'a> {
 impl SubmittedRow<'_> {
     fn to_trade(&self, number: TradeNumber) -> Trade {
         self.fields.terms.to_trade(self.submitter, number)
+    }
+
+    fn get_optional_terms(&self) -> Option<&OptionalTerms> {
+        self.fields.optional_terms.as_deref()
+    }
+
+    fn compute_predecessor_id(&self) -> Option<DatedId> {
+        self.get_optional_terms()?.after.map(|(date, trade_id)| (date, trade_id.compute_key()))
+    }
+
+    fn get_parties(&self) -> [MemberId; 2] {
+        [self.submitter, self.fields.terms.counterparty]
+    }
+
+    /// Returns whether the counterparty would give an asset and receive none.
+    fn needs_consent(&self) -> bool {
+        matches!(
+            (self.get_optional_terms().map(|terms| terms.kind), self.fields.terms.side),
+            (Some(TradeKind::Free), Side::Buy) | (Some(TradeKind::Payment), Side::Sell)
+        )
     }
 }
 
@@ -103,7 +124,7 @@ impl Auditor {
             };
             let id = (group.trade_date, decoded.row_keys[index]);
             let row = SubmittedRow { submitter, index, id, trade_id, fields: &fields };
-            let (expected, claim) = self.compute_result(&row, actual);
+            let (expected, claim) = self.compute_result(&row, actual, deferred);
             check_result(expected)?;
             if let Some(claim) = claim {
                 deferred.push_claim(id.0, claim);
@@ -113,7 +134,7 @@ impl Auditor {
             {
                 self.trace_submission(
                     id.0,
-                    (submitter, &row.to_trade(TradeNumber(0))),
+                    (submitter, &row.to_trade(TradeNumber(0)), row.get_optional_terms()),
                     ack,
                     decoded,
                 );
@@ -148,13 +169,19 @@ impl Auditor {
         let entry = self.book.trades.get(&number)?;
         let TradeIdentity::Exact((date, key)) = entry.identity else { return None };
         let is_awaited = entry.is_unmatched && entry.get_agreement().1 == party;
-        (is_awaited && entry.trade.compute_match_digest(date, key, None) == digest)
+        let optional_terms = entry.optional_terms.as_deref();
+        (is_awaited && entry.trade.compute_match_digest(date, key, optional_terms) == digest)
             .then_some(entry.submitter)
     }
 
     /// It takes from `actual` whether an earlier trade has the row's id, and returns that as a claim; see
     /// `trade_ids`.
-    fn compute_result(&self, row: &SubmittedRow, actual: RowResult) -> (RowResult, Option<Claim>) {
+    fn compute_result(
+        &self,
+        row: &SubmittedRow,
+        actual: RowResult,
+        deferred: &mut DeferredChecks,
+    ) -> (RowResult, Option<Claim>) {
         let SubmittedRow { submitter, id: id @ (date, key), fields, .. } = *row;
         let (origin, counterparty) =
             (self.build_row_origin(submitter, row.index), fields.terms.counterparty);
@@ -166,8 +193,10 @@ impl Auditor {
         if is_future && actual == OUTSIDE_WINDOW {
             return (actual, Some(Claim::from_existence(key, false, origin)));
         }
-        let defect = fields.optional_terms.as_ref().map(|_| TradeRejection::UnsupportedTerms);
-        if let Some(defect) = defect.or_else(|| self.find_terms_defect(submitter, &fields.terms)) {
+        let optional_terms = row.get_optional_terms();
+        let kind = optional_terms.map_or(TradeKind::Dvp, |terms| terms.kind);
+        let defect = self.find_terms_defect(submitter, &fields.terms, kind);
+        if let Some(defect) = defect.or_else(|| find_date_defect(date, optional_terms?)) {
             let claim = is_future.then(|| Claim::from_existence(key, true, origin));
             return (RowResult::Rejected(defect), claim);
         }
@@ -192,9 +221,13 @@ impl Auditor {
             (RowResult::Duplicate(_) | CONFLICT, ..) => actual,
             (_, Some(rejection), _) => RowResult::Rejected(rejection),
             (_, None, Some((_, deferral))) => RowResult::Deferred(*deferral),
+            (_, None, None) if !self.has_valid_predecessor(row, actual, deferred) => {
+                UNKNOWN_PREDECESSOR
+            }
             (_, None, None) => {
                 let (limit, _) = self.agreements.get_usage((submitter, counterparty));
                 let is_unmatched = limit.get_mode() == Some(AgreementMode::Matched)
+                    || row.needs_consent()
                     || self.is_recovering(submitter)
                     || own_record.is_some_and(|record| record.needs_match);
                 RowResult::Accepted { number: self.get_next_number(), is_unmatched }
@@ -202,10 +235,32 @@ impl Auditor {
         };
         let scope = if rejection.is_none() { IdScope::BothParties } else { IdScope::Submitter };
         let trade = row.to_trade(TradeNumber(0));
-        (
-            expected,
-            convert_to_ack(expected).and_then(|ack| Claim::new(key, &trade, ack, scope, origin)),
-        )
+        let claim =
+            convert_to_ack(expected).and_then(|it| Claim::new(key, &trade, it, scope, origin));
+        (expected, claim.map(|claim| claim.with_optional_terms(optional_terms)))
+    }
+
+    /// It takes from `actual` whether a trade that is not in the book exists, and queues that claim.
+    fn has_valid_predecessor(
+        &self,
+        row: &SubmittedRow,
+        actual: RowResult,
+        deferred: &mut DeferredChecks,
+    ) -> bool {
+        let Some(id) = row.compute_predecessor_id() else { return true };
+        match self.find_predecessor(row.get_parties(), id) {
+            Predecessor::Invalid => false,
+            Predecessor::Pending(_) | Predecessor::Cancelled => true,
+            Predecessor::NotInBook => {
+                let (has_trade, origin) = (
+                    actual != UNKNOWN_PREDECESSOR,
+                    self.build_row_origin(row.submitter, row.index),
+                );
+                let subject = (id.1, row.fields.terms.counterparty, self.book.migration_batch);
+                deferred.push_claim(id.0, Claim::from_predecessor(subject, has_trade, origin));
+                has_trade
+            }
+        }
     }
 
     fn apply_result(
@@ -225,11 +280,15 @@ impl Auditor {
                     self.instruct_by_row(row, number, TradeInstruction::Hold, notices);
                 }
                 if let Some(entry) = self.book.trades.get(&number)
-                    && entry.is_unmatched
                     && entry.submitter != submitter
                     && entry.trade == row.to_trade(number)
+                    && entry.optional_terms.as_deref() == row.get_optional_terms()
                 {
-                    self.set_matched(number, true, &[entry.submitter, submitter], notices);
+                    for part in self.book.list_parts(number) {
+                        if self.book.trades[&part].is_unmatched {
+                            self.set_matched(part, true, &row.get_parties(), notices);
+                        }
+                    }
                 }
             }
             CONFLICT if !fields.ignores_conflict => {
@@ -266,6 +325,7 @@ impl Auditor {
         let origin = (row.submitter, row.fields.version.0);
         if let InstructionOutcome::Applied(_) =
             self.instruct_trade(origin, number, instruction, notices)
+            && !self.book.trades[&number].is_split
         {
             notices.push_own_hold(row.submitter, number, instruction);
         }
@@ -281,7 +341,8 @@ impl Auditor {
     ) -> Check {
         let SubmittedRow { submitter, id: id @ (trade_date, _), trade_id, fields, .. } = *row;
         let (trade, receiver) = (row.to_trade(number), fields.terms.counterparty);
-        let (terms, optional_terms) = (trade.to_terms(receiver), Default::default());
+        let (terms, optional_terms) =
+            (trade.to_terms(receiver), row.get_optional_terms().copied().unwrap_or_default());
         let notice =
             SubmissionNotice { number, trade_date, trade_id, terms, is_unmatched, optional_terms };
         streams.expect_event(
@@ -291,6 +352,9 @@ impl Auditor {
         )?;
         self.agreements.add_trade((submitter, receiver), trade.amount);
         self.hash_accepted_trade(&trade, trade_date, &trade_id);
+        for party in row.get_parties() {
+            self.accounts[party.to_index()].trade_hasher.add_optional_terms(&optional_terms);
+        }
         self.clock.traded_dates.insert(trade_date);
         self.summary.accepted += 1;
         if is_unmatched {
@@ -299,8 +363,12 @@ impl Auditor {
             });
         }
 
+        let predecessor =
+            row.compute_predecessor_id().map(|id| self.find_predecessor(row.get_parties(), id));
         let mut entry = BookTrade {
             is_unmatched,
+            optional_terms: row.get_optional_terms().map(|terms| self.book.share_terms(terms)),
+            awaits_predecessor: matches!(predecessor, Some(Predecessor::Pending(_))),
             ..BookTrade::new(trade, submitter, TradeIdentity::Exact(id))
         };
         for (index, party) in get_parties(&trade).into_iter().enumerate() {
@@ -319,6 +387,9 @@ impl Auditor {
             }
         }
         self.insert_trade(entry);
+        if let Some(predecessor) = predecessor {
+            self.link_successor(number, predecessor, notices);
+        }
         Ok(())
     }
 }

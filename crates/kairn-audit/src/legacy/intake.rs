@@ -67,7 +67,9 @@ impl Auditor {
                     Some(TradeRejection::DateOutsideWindow)
                 }
                 None => Some(TradeRejection::InvalidTradeId),
-                Some(_) => self.find_terms_defect(submitter, &row.terms),
+                Some(_) => {
+                    self.find_terms_defect(submitter, &row.terms, kairn_protocol::TradeKind::Dvp)
+                }
             };
             let expected = match defect {
                 _ if may_repeat
@@ -98,7 +100,12 @@ impl Auditor {
                 });
             }
             if trade_id.as_ref().is_some_and(|trade_id| self.trace.is_traced_id(trade_id)) {
-                self.trace_submission(trade_date, (submitter, &pending.trade), actual, decoded);
+                self.trace_submission(
+                    trade_date,
+                    (submitter, &pending.trade, None),
+                    actual,
+                    decoded,
+                );
             }
             match actual {
                 TradeAck::Accepted(_) => {

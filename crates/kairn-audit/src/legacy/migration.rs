@@ -24,6 +24,7 @@ impl Auditor {
         let LegacyState { pending, marked_ids, .. } = std::mem::take(&mut self.legacy);
         self.agreements.bound_saturated_values();
         self.book.outdated_members = iter_member_ids(self.accounts.len()).collect();
+        self.book.migration_batch = self.collecting_batch;
         self.book.migrated_id_hasher = Some(pending.id_hasher.clone());
         for (member, id, mark, hold_sequence) in marked_ids.merge_marks() {
             let record = build_record(hold_sequence, mark.is_withdrawn);

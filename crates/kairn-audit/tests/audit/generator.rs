@@ -1,6 +1,7 @@
 //! Drives a ledger with random commands and control entries. Small ranges make repeats, conflicts
 //! and invalid input common.
 
+mod business_day;
 mod rules_6;
 
 use std::collections::BTreeMap;
@@ -32,10 +33,15 @@ struct Generator {
     /// Signed commands that enter the log later, with others and in any order.
     delayed_commands: Vec<SignedCommand>,
     last_sequences: BTreeMap<Principal, u64>,
+    /// Whether most steps are those of `business_day`, once rules 6 are active.
+    has_business_steps: bool,
+    dated_rows: Vec<business_day::DatedRow>,
+    splits: Vec<TradeSplit>,
 }
 
 pub const FIRST_RULES_5_SEED: u64 = 120;
 pub const FIRST_RULES_6_SEED: u64 = 240;
+pub const FIRST_BUSINESS_DAY_SEED: u64 = 1_000_000;
 
 /// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
 /// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4. From
@@ -63,6 +69,9 @@ pub fn generate_history(seed: u64) -> Network {
         numbers: BTreeMap::new(),
         delayed_commands: Vec::new(),
         last_sequences: BTreeMap::new(),
+        has_business_steps: seed >= FIRST_BUSINESS_DAY_SEED,
+        dated_rows: Vec::new(),
+        splits: Vec::new(),
     };
     for step in 0..STEP_COUNT {
         if (seed % 3 == 2 || target_rules == 6) && step == STEP_COUNT / 4 {
@@ -81,6 +90,12 @@ pub fn generate_history(seed: u64) -> Network {
 
 impl Generator {
     fn apply_step(&mut self) {
+        if self.has_business_steps
+            && self.network.has_ordered_streams()
+            && self.rng.random_bool(0.75)
+        {
+            return self.apply_business_step();
+        }
         let member = self.draw_member();
         match self.rng.random_range(0..140) {
             0..20 => self.submit_new_trades(member),
@@ -105,6 +120,7 @@ impl Generator {
             123 if self.rng.random_bool(0.2) => {
                 self.send_command(Principal::Operator, &Command::AllowWithdrawals)
             }
+            120..127 if self.has_business_steps => self.freeze_business_batch(),
             120..127 => self.freeze_batch(),
             127..133 => self.network.close_funding(),
             _ => self.network.settle_batch(),
@@ -176,6 +192,10 @@ impl Generator {
     fn apply_commands(&mut self, commands: Vec<SignedCommand>) {
         self.network.apply_entry(Entry::Commands(commands));
         for (stream, event) in self.network.ledger.events().iter() {
+            let event = decode(event).unwrap();
+            if let Event::TradeSplit(split) = event {
+                self.splits.extend((self.splits.last() != Some(&split)).then_some(split));
+            }
             if let Event::TradeReceived { number, trade_date, trade_id, terms }
             | Event::CounterpartySubmitted(SubmissionNotice {
                 number,
@@ -183,7 +203,7 @@ impl Generator {
                 trade_id,
                 terms,
                 ..
-            }) = decode(event).unwrap()
+            }) = event
             {
                 self.numbers.insert((trade_date, trade_id.as_str().to_owned()), number);
                 self.accepted_trades.push(terms.to_trade(MemberId(stream.0 as u16 - 1), number));

@@ -7,7 +7,7 @@ use kairn_audit::Auditor;
 use kairn_protocol::*;
 
 use crate::{
-    generator::{FIRST_RULES_6_SEED, generate_history},
+    generator::{FIRST_BUSINESS_DAY_SEED, FIRST_RULES_6_SEED, generate_history},
     history::audit_chunks,
     network::{Network, derive_key},
 };
@@ -22,9 +22,15 @@ const EXPECTED_VARIANTS: &str = "RulesActivated MatchChanged ConflictHeld PauseC
 /// Those that the histories must include while rules 6 are active.
 const EXPECTED_RULES_6_VARIANTS: &str = "RulesActivated AvailabilityChanged MatchChanged ConflictHeld \
     IdHoldApplied PermissionsReset SetDefaultAgreement RequireMatch ClaimEpoch RequestRepeated Duplicate \
-    PaddedTradeId UnsupportedTerms InvalidTradeId DateOutsideWindow ConflictingTerms AgreementLimitExceeded \
+    PaddedTradeId InvalidTradeId DateOutsideWindow ConflictingTerms AgreementLimitExceeded \
     NoAgreement Withdrawn PendingQuota PairQuota TermsNeeded Recorded Superseded Cancelled Reserved NotPending \
     NotDisputable OwnUnmatched OwnHold Cancelling Suspended OwnCash OwnSecurities";
+
+/// Those that the histories of the business day must include.
+const EXPECTED_BUSINESS_DAY_VARIANTS: &str = "RulesActivated SetCalendar ConfirmTime BatchDated TradeSplit \
+    ChildInstructed CancelledWithPredecessor NotDue NetworkClosed AwaitsPredecessor Split InvalidSettlementDate \
+    AmountNotAllowed SecuritiesNotAllowed UnknownPredecessor ConflictingTerms Reserved AlreadySplit NotSeller \
+    PartialNotAllowed Unmatched InvalidQuantity ChildWithoutCash OwnCash OwnSecurities";
 
 /// Returns text with the variant names of `event`, and of what it holds.
 fn describe_event(event: &Event) -> String {
@@ -35,6 +41,7 @@ fn describe_event(event: &Event) -> String {
                 format!("{:?}", Vec::from_iter(results.iter()))
             }
             Outcome::Applied(Receipt::InstructionOutcomes(outcomes)) => format!("{outcomes:?}"),
+            Outcome::Applied(Receipt::Splits(results)) => format!("{results:?}"),
             Outcome::Applied(_) => format!("{:?}", recorded.command.decode_command()),
             outcome => format!("{outcome:?}"),
         },
@@ -52,10 +59,20 @@ fn every_history_of_the_ledger_passes() {
 }
 
 /// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
+fn list_seeds(first_seed: u64) -> Range<u64> {
+    first_seed..first_seed + std::env::var("KAIRN_FUZZ_SEEDS").map_or(90, |it| it.parse().unwrap())
+}
+
+#[test]
+#[ignore = "the ledger rejects optional terms, calendars and splits"]
+fn every_history_of_business_days_passes() {
+    let seeds = list_seeds(FIRST_BUSINESS_DAY_SEED);
+    audit_histories(seeds, EXPECTED_BUSINESS_DAY_VARIANTS, Capability::BusinessDay.first_rules());
+}
+
 #[test]
 fn every_history_of_rules_6_passes_from_a_genesis_and_across_an_activation() {
-    let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(90, |count| count.parse().unwrap());
-    let seeds = FIRST_RULES_6_SEED..FIRST_RULES_6_SEED + seed_count;
+    let seeds = list_seeds(FIRST_RULES_6_SEED);
     audit_histories(seeds, EXPECTED_RULES_6_VARIANTS, Capability::OrderedStreams.first_rules());
 }
 

@@ -8,7 +8,7 @@ use kairn_audit::{
     audit_directories,
 };
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, TradeAck, TradeId, TradeRejection};
+use kairn_protocol::{BatchId, SplitChild, TradeAck, TradeId, TradeRejection};
 
 use crate::{
     output::{Output, format_fields},
@@ -107,6 +107,14 @@ fn format_entry(entry: &TraceEntry) -> String {
         TradeStep::MatchChanged { is_matched: false } => {
             "waits for the counterparty's submission".to_owned()
         }
+        TradeStep::Split { children } => {
+            let [first, second] =
+                children.map(|SplitChild { number, quantity, amount, .. }| {
+                    format!("trade {number} (quantity {quantity}, amount {amount})")
+                });
+            format!("split into {first} and {second}")
+        }
+        TradeStep::CancelledWithPredecessor => "cancelled with its predecessor".to_owned(),
         TradeStep::Frozen { batch_id } => format!("frozen in batch {batch_id}"),
         TradeStep::Carried { batch_id } => format!("still lacked cover in batch {batch_id}"),
         TradeStep::Rolled { batch_id, buyer_reason, seller_reason } => format!(
@@ -137,9 +145,11 @@ fn format_submission(submission: &Submission) -> String {
         TradeAck::Duplicate(number) => format!("a duplicate from batch {}", number.batch_id()),
         TradeAck::Rejected(reason) => format!("rejected: {reason}"),
     };
+    let terms = submission.optional_terms.iter();
+    let terms = String::from_iter(terms.map(|(name, value)| format!(", {name} {value}")));
     format!(
         "submitted by {submitter}, {result}\n    \
-         on {trade_date}, {buyer} buys {quantity} {isin} from {seller} for {amount}\n    \
+         on {trade_date}, {buyer} buys {quantity} {isin} from {seller} for {amount}{terms}\n    \
          command digest {command_digest} (sequence {sequence})\n    \
          key {key}\n    \
          signature {signature}"

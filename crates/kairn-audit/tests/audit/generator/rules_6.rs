@@ -12,7 +12,7 @@ impl Generator {
     }
 
     /// Returns a version near the next control sequence of `signer`, or rarely one of another node epoch.
-    fn draw_version(&mut self, signer: Principal) -> RequestVersion {
+    pub(super) fn draw_version(&mut self, signer: Principal) -> RequestVersion {
         let offset = match self.rng.random_bool(0.04) {
             true => self.draw_item(&[-(1 << 36), 1 << 36]),
             false => self.rng.random_range(-8..4),
@@ -66,7 +66,8 @@ impl Generator {
             }
             let partial = OptionalTerms { allows_partial: true, ..OptionalTerms::default() };
             Row::Terms(TermsRow {
-                optional_terms: self.rng.random_bool(0.02).then(|| Box::new(partial)),
+                optional_terms: (self.rng.random_bool(0.02) && self.has_business_steps)
+                    .then(|| Box::new(partial)),
                 is_held: self.rng.random_bool(0.08),
                 ignores_conflict: self.rng.random_bool(0.3),
                 ..TermsRow::new(trade_id, terms, self.draw_version(signer))

@@ -1,0 +1,103 @@
+//! Recomputes the business date of each batch, and the latest settlement date that is due.
+
+use std::collections::VecDeque;
+
+use kairn_protocol::{BusinessDay, CalendarDay, Parameters, TradeDate, validate_calendar};
+
+use crate::validation::{Validity, require_rule};
+
+/// A day's last batch settles nothing if it freezes later than this, and an interval, after the cut-off.
+const MAX_LAST_BATCH_DELAY_MS: u64 = 60_000;
+
+struct Calendar {
+    /// The earliest date that a batch can still have.
+    date: TradeDate,
+    current_day: Option<CalendarDay>,
+    later_days: VecDeque<CalendarDay>,
+}
+
+#[derive(Default)]
+pub(crate) struct BusinessTime {
+    /// No date opens or ends at a time more than `max_clock_step_ms` after this one.
+    pub(crate) confirmed_ms: u64,
+    pub(crate) due_date: TradeDate,
+    calendar: Option<Calendar>,
+}
+
+impl BusinessTime {
+    pub(crate) fn new(confirmed_ms: u64) -> Self {
+        Self { confirmed_ms, ..Self::default() }
+    }
+
+    /// `clock_date` is the UTC date of the ledger's clock.
+    pub(crate) fn validate_days(&self, days: &[CalendarDay], clock_date: TradeDate) -> Validity {
+        require_rule(validate_calendar(days).is_ok(), "the days are not a valid calendar")?;
+        let date = self.calendar.as_ref().map_or(clock_date, |calendar| calendar.date);
+        let is_lost = |day: &CalendarDay| day.date < date && day.cutoff_ms > self.confirmed_ms;
+        require_rule(!days.iter().any(is_lost), "a day that has not ended can no longer open")
+    }
+
+    pub(crate) fn set_days(&mut self, days: &[CalendarDay], clock_date: TradeDate) {
+        let calendar = self.calendar.get_or_insert_with(|| Calendar {
+            date: clock_date,
+            current_day: None,
+            later_days: VecDeque::new(),
+        });
+        calendar.later_days =
+            days.iter().filter(|day| day.date >= calendar.date).copied().collect();
+        if let Some(current) = &mut calendar.current_day
+            && let Some(listed) = calendar.later_days.pop_front_if(|day| day.date == current.date)
+        {
+            current.cutoff_ms = listed.cutoff_ms;
+        }
+    }
+
+    /// Applies a `Freeze` at `time_ms`. Returns the batch's day, if the network has a calendar.
+    pub(crate) fn apply_freeze(
+        &mut self,
+        time_ms: u64,
+        parameters: &Parameters,
+    ) -> Option<BusinessDay> {
+        let is_confirmed =
+            time_ms <= self.confirmed_ms.saturating_add(parameters.max_clock_step_ms);
+        if is_confirmed {
+            self.confirmed_ms = time_ms;
+        }
+        let Some(calendar) = &mut self.calendar else {
+            if is_confirmed {
+                self.due_date = self.due_date.max(TradeDate::from_time_ms(time_ms));
+            }
+            return None;
+        };
+        let day = calendar.apply_freeze(time_ms, is_confirmed, parameters.batch_interval_ms);
+        if day.is_open {
+            self.due_date = self.due_date.max(day.date);
+        }
+        Some(day)
+    }
+}
+
+impl Calendar {
+    fn apply_freeze(&mut self, time_ms: u64, is_confirmed: bool, interval_ms: u64) -> BusinessDay {
+        if self.current_day.is_none() && is_confirmed {
+            self.later_days.retain(|day| day.cutoff_ms > time_ms);
+            self.current_day = self.later_days.pop_front_if(|day| day.opening_ms <= time_ms);
+            self.date = match self.current_day {
+                Some(day) => day.date,
+                None => self.date.max(TradeDate::from_time_ms(time_ms)),
+            };
+        }
+        let date = self.date;
+        match self.current_day {
+            Some(day) if time_ms < day.cutoff_ms => {
+                BusinessDay { date, is_open: true, is_last: false }
+            }
+            Some(day) if is_confirmed => {
+                (self.current_day, self.date) = (None, TradeDate(date.0.saturating_add(1)));
+                let is_open = time_ms - day.cutoff_ms < interval_ms + MAX_LAST_BATCH_DELAY_MS;
+                BusinessDay { date, is_open, is_last: true }
+            }
+            _ => BusinessDay { date, is_open: false, is_last: false },
+        }
+    }
+}
