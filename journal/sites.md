@@ -36,3 +36,8 @@ Each replica estimates the latency that it would give as leader, and sends that 
 | A replica that led in the last ten minutes is no candidate. | It may have handed over for a slow disk or a stall. This also bounds the transfers at four in ten minutes. |
 
 Ordering the campaigns by the estimate would save the second election after a loss. It was not built: the order by id is what keeps simultaneous campaigns from disrupting each other.
+
+## A gateway's source
+
+Gateways were divided evenly among the followers, so on these sites half of them read every reply and event across a link of 20 ms. Each now pings the replicas on its links once a second, and keeps to the followers
+within 8 ms of the nearest, unless those apply the log more slowly than the distance costs. A unary call would have been simpler, but a replica buffers such a request before it knows the caller.

@@ -140,8 +140,9 @@ async fn run_link(
     let (bundles, bundle_receiver) = mpsc::channel(MAX_QUEUED_BUNDLES);
     let (source_token, token_receiver) = watch::channel(0);
     let (feed_requests, feed_receiver) = mpsc::unbounded_channel();
+    let start = Instant::now();
     let open = futures::future::try_join(
-        link_client.link(merge_requests(gateway, bundle_receiver, token_receiver)),
+        link_client.link(merge_requests(gateway, bundle_receiver, token_receiver, start)),
         feed_client.feed(UnboundedReceiverStream::new(feed_receiver)),
     );
     let (updates, pages) = timeout(CONNECTION_TIMEOUT, open).await.map_err(to_silence)??;
@@ -156,7 +157,7 @@ async fn run_link(
     };
     tokio::select! {
         biased;
-        result = receive_updates(gateway, replica, updates.into_inner()) => result,
+        result = receive_updates(gateway, replica, updates.into_inner(), start) => result,
         result = receive_pages => result,
     }?;
     Err(Status::unavailable("the replica ended the call"))
@@ -166,11 +167,13 @@ fn to_silence(_: tokio::time::error::Elapsed) -> Status {
     Status::deadline_exceeded("the replica is silent")
 }
 
-fn list_reports(gateway: &Gateway) -> Vec<Body> {
+/// Pings count from `start`.
+fn list_reports(gateway: &Gateway, start: Instant) -> Vec<Body> {
     let sample = gateway.usage.lock().get_last_sample();
     let usage = sample.map(|sample| Body::Usage(encode(&sample).into()));
     let hop_stats = Body::HopStats(encode(&gateway.intake.get_hop_stats()).into());
-    [Body::Status(encode(&gateway.get_status()).into()), hop_stats]
+    let ping = Body::PingUs(start.elapsed().as_micros() as u64);
+    [ping, Body::Status(encode(&gateway.get_status()).into()), hop_stats]
         .into_iter()
         .chain(usage)
         .collect()
@@ -181,16 +184,17 @@ fn merge_requests(
     gateway: &Arc<Gateway>,
     bundles: mpsc::Receiver<Body>,
     source_token: watch::Receiver<u64>,
+    start: Instant,
 ) -> impl Stream<Item = LinkRequest> + use<> {
-    let state = (Arc::downgrade(gateway), source_token);
-    let controls = stream::unfold(state, async |(gateway, mut token)| {
+    let state = (Arc::downgrade(gateway), source_token, start);
+    let controls = stream::unfold(state, async |(gateway, mut token, start)| {
         let bodies = match timeout(STATUS_INTERVAL, token.changed()).await {
             Ok(result) => {
                 vec![result.ok().map(|()| Body::SourceToken(*token.borrow_and_update()))?]
             }
-            Err(_) => list_reports(&*gateway.upgrade()?),
+            Err(_) => list_reports(&*gateway.upgrade()?, start),
         };
-        Some((stream::iter(bodies), (gateway, token)))
+        Some((stream::iter(bodies), (gateway, token, start)))
     });
     let bodies = stream::select(controls.flatten().boxed(), ReceiverStream::new(bundles));
     bodies.map(|body| LinkRequest { body: Some(body) }).boxed()
@@ -200,7 +204,9 @@ async fn receive_updates(
     gateway: &Gateway,
     replica: ReplicaId,
     mut responses: Streaming<LinkResponse>,
+    start: Instant,
 ) -> Result<(), Status> {
+    let mut min_round_trip = None;
     loop {
         let response = match timeout(SILENCE_TIMEOUT, responses.message()).await {
             Ok(response) => response,
@@ -209,7 +215,7 @@ async fn receive_updates(
                 timeout(CONNECTION_TIMEOUT, responses.message()).await.map_err(to_silence)?
             }
         };
-        let Some(LinkResponse { update, urgent_index }) = response? else { return Ok(()) };
+        let Some(LinkResponse { update, urgent_index, ping_us }) = response? else { return Ok(()) };
         match decode(&update).map_err(|error| Status::data_loss(error.to_string()))? {
             LinkUpdate::Directory(directory) => {
                 let directory = Arc::new(Directory::new(directory, gateway.key.public_key()));
@@ -218,9 +224,13 @@ async fn receive_updates(
                 });
             }
             LinkUpdate::State(state) => {
+                let round_trip = start.elapsed().checked_sub(Duration::from_micros(ping_us));
+                let round_trip = round_trip.filter(|_| ping_us != 0);
+                min_round_trip = min_round_trip.into_iter().chain(round_trip).min();
                 gateway.update_upstream(|upstream| {
                     upstream.routing.set_state(replica, state);
                     upstream.routing.set_urgent_index(replica, urgent_index);
+                    upstream.routing.set_round_trip(replica, min_round_trip);
                 });
             }
             LinkUpdate::Replies(history_epoch, replies) => {

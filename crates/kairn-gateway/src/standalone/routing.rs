@@ -13,6 +13,8 @@ const REBALANCE_DELAY: Duration = Duration::from_secs(3);
 /// A follower is slow if its apply latency exceeds this multiple of the best one's, plus the margin.
 const SLOW_FACTOR: u32 = 2;
 const SLOW_MARGIN: Duration = Duration::from_millis(1);
+/// A follower is distant if its round trip exceeds the nearest one's by more than this.
+const DISTANCE_MARGIN: Duration = Duration::from_millis(8);
 /// Members stay through an election. After this long without a route, they should go elsewhere.
 const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -45,6 +47,8 @@ pub(super) struct Routing {
     states: BTreeMap<ReplicaId, ReplicaState>,
     /// Their `LinkResponse::urgent_index`, if they report one.
     urgent_indexes: BTreeMap<ReplicaId, LogIndex>,
+    /// Their shortest round trips, once they have answered a ping.
+    round_trips: BTreeMap<ReplicaId, Duration>,
     /// The urgent index that the source should have reached by now.
     pub overdue_index: LogIndex,
     hedge: Option<Hedge>,
@@ -65,6 +69,11 @@ impl Routing {
     pub fn remove_state(&mut self, replica: ReplicaId) {
         self.states.remove(&replica);
         self.urgent_indexes.remove(&replica);
+        self.round_trips.remove(&replica);
+    }
+
+    pub fn set_round_trip(&mut self, replica: ReplicaId, round_trip: Option<Duration>) {
+        self.round_trips.extend(round_trip.map(|it| (replica, it)));
     }
 
     pub fn set_urgent_index(&mut self, replica: ReplicaId, index: Option<LogIndex>) {
@@ -127,13 +136,31 @@ impl Routing {
         self.states.iter().filter_map(|(id, state)| Some((state.leader_term?, *id))).max()
     }
 
-    /// Divides the gateways evenly among the serving followers that are not slow. The leader is the
-    /// last resort.
+    /// Returns the nearest of `replicas`, or all of them if one is unmeasured or the nearest apply
+    /// the log so slowly that a distant one is faster.
+    fn select_near_replicas(&self, replicas: &[ReplicaId]) -> Vec<ReplicaId> {
+        let select = || {
+            let round_trips = replicas.iter().map(|id| Some((*self.round_trips.get(id)?, *id)));
+            let round_trips = round_trips.collect::<Option<Vec<_>>>()?;
+            let limit = round_trips.iter().min()?.0 + DISTANCE_MARGIN;
+            let get_latency = |(round_trip, id): &&(Duration, ReplicaId)| {
+                round_trip.saturating_add(self.states[id].apply_latency)
+            };
+            let is_fastest_near = round_trips.iter().min_by_key(get_latency)?.0 <= limit;
+            let near = round_trips.iter().filter(|it| it.0 <= limit).map(|it| it.1);
+            is_fastest_near.then(|| near.collect())
+        };
+        select().unwrap_or_else(|| replicas.to_vec())
+    }
+
+    /// Divides the gateways evenly among the serving followers that are near and not slow. The leader
+    /// is the last resort.
     pub fn choose_source(&mut self, gateway_index: usize, now: Instant) {
         let serving = || self.states.iter().filter(|(_, state)| state.is_serving);
         let has_follower = serving().any(|(_, state)| state.leader_term.is_none());
         let candidates = serving().filter(|(_, state)| state.leader_term.is_none() == has_follower);
-        let candidates: Vec<_> = candidates.map(|(id, _)| *id).collect();
+        let usable: Vec<_> = candidates.map(|(id, _)| *id).collect();
+        let candidates = self.select_near_replicas(&usable);
         let latencies = candidates.iter().map(|id| self.states[id].apply_latency);
         let mut latencies: Vec<_> = latencies.collect();
         latencies.sort_unstable();
@@ -149,7 +176,7 @@ impl Routing {
         let preferred = home.or(substitute.copied()).copied();
         let current = self.source.map(|source| source.replica);
         if preferred != current {
-            if current.is_some_and(|current| candidates.contains(&current))
+            if current.is_some_and(|current| usable.contains(&current))
                 && now - *self.unbalanced_since.get_or_insert(now) < REBALANCE_DELAY
             {
                 return;
@@ -207,6 +234,26 @@ mod tests {
             choose_source(&mut routing, index, Instant::now())
         });
         assert_eq!(sources.collect::<Vec<_>>(), [2, 2, 4, 5, 2, 4, 4, 5]);
+    }
+
+    #[test]
+    fn prefers_near_followers_unless_a_distant_one_is_faster() {
+        let list_sources = |round_trips_ms: [Option<u64>; 5], apply_latency_ms| {
+            Vec::from_iter((0..4).map(|index| {
+                let mut routing = build_routing();
+                for (id, round_trip_ms) in (1..).map(ReplicaId).zip(round_trips_ms) {
+                    routing.set_round_trip(id, round_trip_ms.map(Duration::from_millis));
+                }
+                routing.states.get_mut(&ReplicaId(5)).unwrap().apply_latency =
+                    Duration::from_millis(apply_latency_ms);
+                choose_source(&mut routing, index, Instant::now())
+            }))
+        };
+        assert_eq!(list_sources([1, 1, 3, 3, 20].map(Some), 0), [2, 3, 4, 2]);
+        assert_eq!(list_sources([20, 20, 20, 20, 1].map(Some), 10), [5; 4]);
+        assert_eq!(list_sources([20, 20, 20, 20, 1].map(Some), 25), [2, 3, 4, 2]);
+        // A replica of release 0.6.0 answers no ping.
+        assert_eq!(list_sources([Some(1), Some(1), None, Some(3), Some(20)], 0), [2, 3, 4, 5]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod logged_tags;
 mod malformed_messages;
 mod mock_gateway;
+mod near_source;
 mod slow_gateway;
 mod slow_source;
 

@@ -42,6 +42,7 @@ struct Link {
     receiver: AbortOnDropHandle<Result<(), Status>>,
     replies: mpsc::Receiver<Vec<RelayedReply>>,
     source_token: watch::Receiver<u64>,
+    ping_us: watch::Receiver<u64>,
     directory: watch::Receiver<GatewayDirectory>,
     status: watch::Receiver<kairn_consensus::Status>,
     is_serving: watch::Receiver<bool>,
@@ -64,6 +65,7 @@ pub(super) fn open_link(
     };
     node.relay.links.lock().insert(gateway, handle);
     let (token_sender, source_token) = watch::channel(0);
+    let (ping_sender, ping_us) = watch::channel(0);
     let mut directory = node.relay.directory.subscribe();
     directory.mark_changed();
     let (status, is_serving) = (node.consensus.watch_status(), node.is_serving.subscribe());
@@ -72,7 +74,7 @@ pub(super) fn open_link(
         while let Some(request) = requests.message().await?
             && node.directory.read().get_key(Principal::Gateway(gateway)) == Some(key)
         {
-            handle_request(&node, gateway, request, &token_sender)?;
+            handle_request(&node, gateway, request, &token_sender, &ping_sender)?;
         }
         Ok(())
     }));
@@ -83,6 +85,7 @@ pub(super) fn open_link(
         receiver,
         replies,
         source_token,
+        ping_us,
         directory,
         status,
         is_serving,
@@ -91,11 +94,13 @@ pub(super) fn open_link(
     });
     let responses = futures::stream::try_unfold(link, async |mut link| {
         let update = link.wait_for_update().await?;
-        let urgent_index = match &update {
-            LinkUpdate::State(state) => link.report_urgent_index(state),
-            _ => None,
+        let (urgent_index, ping_us) = match &update {
+            LinkUpdate::State(state) => {
+                (link.report_urgent_index(state), *link.ping_us.borrow_and_update())
+            }
+            _ => (None, 0),
         };
-        Ok(Some((LinkResponse { update: encode(&update).into(), urgent_index }, link)))
+        Ok(Some((LinkResponse { update: encode(&update).into(), urgent_index, ping_us }, link)))
     });
     responses.boxed()
 }
@@ -105,11 +110,13 @@ fn handle_request(
     gateway: GatewayId,
     request: LinkRequest,
     source_token: &watch::Sender<u64>,
+    ping_us: &watch::Sender<u64>,
 ) -> Result<(), Status> {
     match request.body {
         Some(Body::Proposal(bundle)) => propose_bundle(node, gateway, &bundle)?,
         Some(Body::Broadcast(bundle)) => node.broadcast.cache_bundle(&bundle),
         Some(Body::SourceToken(token)) => _ = source_token.send_replace(token),
+        Some(Body::PingUs(time_us)) => _ = ping_us.send_replace(time_us),
         Some(Body::Status(status)) if status.len() <= MAX_STATUS_BYTES => {
             let status = decode(&status).ok().map(|status| (status, Instant::now()));
             node.relay.links.lock().entry(gateway).and_modify(|link| link.status = status);
@@ -163,6 +170,7 @@ impl Link {
                 return Ok(self.seal_replies(replies));
             }
             Ok(()) = self.source_token.changed() => {}
+            Ok(()) = self.ping_us.changed() => {}
             Ok(()) = self.status.changed() => {}
             Ok(()) = self.is_serving.changed() => {}
             result = &mut self.receiver => {
