@@ -225,6 +225,9 @@ pub fn decode_events(
         .map(|frame| frame.and_then(|frame| Ok((frame.log_index, decode(frame.event)?))))
 }
 
+/// A party to a trade whose match has changed, and that trade.
+pub type PartyMatch = (MemberId, TradeNumber);
+
 /// The encoded events that one log entry caused, for all streams, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EventBuffer {
@@ -232,12 +235,35 @@ pub struct EventBuffer {
     /// Each event's stream, and the offset in `bytes` at which it ends.
     ends: Vec<(StreamId, usize)>,
     has_implicit_trades: bool,
+    matches: Vec<PartyMatch>,
+    /// For each list in `matches`: the number of events that precede it, and the index at which it ends.
+    match_ends: Vec<(usize, usize)>,
+}
+
+/// An element of an [`EventBuffer`].
+#[derive(Clone, Copy, Debug)]
+pub enum BufferedEvent<'a> {
+    Encoded(StreamId, &'a [u8]),
+    /// Stands for the events that [`EventBuffer::push_matches`] gives a buffer without implicit trades.
+    Matches(&'a [PartyMatch]),
+}
+
+/// Returns one [`Event::MatchChanged`] for each member of `changes`, with its trades in ascending order.
+pub fn build_match_notices(
+    changes: &mut [PartyMatch],
+    is_matched: bool,
+) -> impl Iterator<Item = (MemberId, Event)> {
+    changes.sort_unstable();
+    changes.chunk_by(|left, right| left.0 == right.0).map(move |changes| {
+        let trades = changes.iter().map(|(_, number)| *number).collect();
+        (changes[0].0, Event::MatchChanged { trades, is_matched })
+    })
 }
 
 impl EventBuffer {
     /// Returns a buffer that gets no [`Event::TradeReceived`] and no [`Event::CounterpartySubmitted`].
     /// The record of a trade group then stands for itself, followed by one such event for each accepted
-    /// row. History derives those when a stream is read.
+    /// row. History derives those, and the notices of [`Self::push_matches`], when a stream is read.
     pub fn with_implicit_trades() -> Self {
         Self { has_implicit_trades: true, ..Self::default() }
     }
@@ -266,7 +292,36 @@ impl EventBuffer {
         self.ends.push((stream, self.bytes.len()));
     }
 
-    /// Returns each event's stream and encoding.
+    /// Appends the [`build_match_notices`] of trades that are now matched.
+    pub fn push_matches(&mut self, matches: &mut [PartyMatch]) {
+        if !self.has_implicit_trades {
+            build_match_notices(matches, true).for_each(|(party, it)| self.push(party.into(), &it));
+        } else if !matches.is_empty() {
+            self.matches.extend_from_slice(matches);
+            self.match_ends.push((self.ends.len(), self.matches.len()));
+        }
+    }
+
+    /// Like [`Self::iter`], with the implicit matches between the events.
+    #[inline]
+    pub fn iter_with_matches(&self) -> impl Iterator<Item = BufferedEvent<'_>> {
+        let (mut events, mut match_ends) = (self.iter(), &self.match_ends[..]);
+        let (mut event_count, mut match_start) = (0, 0);
+        std::iter::from_fn(move || match match_ends {
+            [(preceding_count, end), later_ends @ ..] if *preceding_count == event_count => {
+                match_ends = later_ends;
+                let range = std::mem::replace(&mut match_start, *end)..*end;
+                Some(BufferedEvent::Matches(&self.matches[range]))
+            }
+            _ => {
+                event_count += 1;
+                events.next().map(|(stream, event)| BufferedEvent::Encoded(stream, event))
+            }
+        })
+    }
+
+    /// Returns each explicit event's stream and encoding.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &[u8])> {
         let mut start = 0;
         self.ends.iter().map(move |(stream, end)| {
@@ -279,11 +334,13 @@ impl EventBuffer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.ends.is_empty() && self.matches.is_empty()
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.ends.clear();
+        self.matches.clear();
+        self.match_ends.clear();
     }
 }

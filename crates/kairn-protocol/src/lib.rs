@@ -63,6 +63,7 @@ pub use optional_terms::*;
 pub use outcome::*;
 pub use prefetch::{prefetch_line, prefetch_start};
 pub use query::*;
+pub use row_decoder::{decode_short_varint, read_varint_pair};
 pub use row_group::{Row, RowGroup, TermsRow};
 pub use row_results::*;
 pub use rules::{Capability, Rules};

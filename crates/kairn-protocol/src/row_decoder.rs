@@ -19,6 +19,16 @@ fn join_groups(groups: u64) -> u64 {
     (groups & 0x0fff_ffff) | (groups >> 32 << 28)
 }
 
+/// Returns the value and the length of the varint at the start of `input`, if it has at most eight bytes.
+#[inline(always)]
+pub fn decode_short_varint(input: &[u8]) -> Option<(u64, usize)> {
+    let pad_input = || input.iter().rfold(u64::MAX, |word, byte| word << 8 | u64::from(*byte));
+    let word = input.first_chunk().map_or_else(pad_input, |bytes| u64::from_le_bytes(*bytes));
+    let flags = !word & CONTINUATION_BITS;
+    let mask = flags ^ flags.checked_sub(1)?;
+    Some((join_groups(word & mask), flags.trailing_zeros() as usize / 8 + 1))
+}
+
 /// Reads a shortest signed varint of at most eight bytes. For any other input it returns `None`.
 #[inline(always)]
 pub(crate) fn read_signed_varint(input: &mut &[u8]) -> Option<i64> {
@@ -50,7 +60,7 @@ pub(crate) fn encode_signed_varint(value: i64) -> Option<(u64, usize)> {
 
 /// Reads two shortest varints that have at most eight bytes together. `input` must have eight bytes.
 #[inline(always)]
-fn read_varint_pair(input: &mut &[u8]) -> Option<[u64; 2]> {
+pub fn read_varint_pair(input: &mut &[u8]) -> Option<[u64; 2]> {
     let word = u64::from_le_bytes(*input.first_chunk()?);
     let first_flags = !word & CONTINUATION_BITS;
     let second_flags = first_flags & first_flags.wrapping_sub(1);

@@ -189,13 +189,25 @@ fn measure_market(
         log_index += 1;
         let trade_count = if log_index <= TRADE_COUNT / entry_trades { entry_trades } else { 0 };
         let (events, mut commands) = (market.generate_entry(log_index, trade_count), Vec::new());
+        let mut matches = Vec::new();
+        let buffered = events.iter().filter_map(|(stream, event)| match event {
+            Event::CounterpartySubmitted(_) if is_packed => None,
+            _ => Some((*stream, event)),
+        });
+        let buffered = Vec::from_iter(buffered);
         add_time(&mut append_time, || {
             buffer.clear();
-            for (stream, event) in &events {
-                if !(is_packed && matches!(event, Event::CounterpartySubmitted(_))) {
-                    buffer.push(*stream, event);
+            for &(stream, event) in &buffered {
+                if let Event::MatchChanged { trades, .. } = event {
+                    let party = MemberId(stream.0 as u16 - 1);
+                    matches.extend(trades.iter().map(|number| (party, *number)));
+                } else {
+                    buffer.push_matches(&mut matches);
+                    matches.clear();
+                    buffer.push(stream, event);
                 }
             }
+            buffer.push_matches(&mut matches);
             history.append(log_index, &buffer)
         })?;
         for (stream, event) in events {

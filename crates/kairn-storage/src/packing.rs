@@ -2,7 +2,7 @@
 //!
 //! The lengths of a trade's numbers are unpredictable, and postcard mispredicts most of them.
 
-use kairn_protocol::{decode_next, encode_into};
+use kairn_protocol::{decode_next, decode_short_varint, encode_into};
 
 /// The widest field that one unaligned word holds at any bit position.
 const MAX_FIELD_BITS: u32 = 56;
@@ -181,16 +181,9 @@ pub(crate) fn write_varint(value: u64, output: &mut Vec<u8>) {
 /// Reads a varint of postcard from the start of `input`, and advances `input` past it.
 #[inline(always)]
 pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let word = input.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word));
-    let last_byte_flags = !word & CONTINUATION_BITS;
-    if last_byte_flags == 0 {
-        return decode_next(input).ok();
-    }
-    *input = &input[last_byte_flags.trailing_zeros() as usize / 8 + 1..];
-    let groups = word & (last_byte_flags ^ (last_byte_flags - 1));
-    let groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
-    let groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x3fff_0000_3fff_0000) >> 2;
-    Some((groups & 0x0fff_ffff) | (groups >> 32 << 28))
+    let Some((value, length)) = decode_short_varint(input) else { return decode_next(input).ok() };
+    *input = &input[length..];
+    Some(value)
 }
 
 /// Returns the length of the first two varints of `input`, if it has eight bytes and they hold both.

@@ -2,7 +2,8 @@
 
 use kairn_protocol::{
     AssetId, MatchDigest, MemberId, OptionalTerms, RequestVersion, Side, Terminated, TradeRow,
-    TradeTerms, count_encoded_bytes, decode_next, limits::MAX_TRADE_ID_BYTES,
+    TradeTerms, count_encoded_bytes, decode_next, decode_short_varint, limits::MAX_TRADE_ID_BYTES,
+    read_varint_pair,
 };
 
 use crate::{
@@ -113,11 +114,13 @@ fn read_checked_varint(input: &mut &[u8], is_canonical: &mut bool) -> Option<u64
 /// Reads a row of a `RowGroup` that the ledger has decoded.
 #[inline(always)]
 pub(crate) fn read_row<'a>(input: &mut &'a [u8]) -> Option<EncodedRow<'a>> {
-    if let Some(row) = TradeRow::decode_fast(input) {
-        return Some(EncodedRow::Terms(TermsRow::from_trade_row((row, true))));
-    }
     if *input.first()? != MATCH_MARKER {
-        return read_flagged_row(input).map(EncodedRow::Terms);
+        if let Some(row) = read_usual_row(input) {
+            return Some(EncodedRow::Terms(row));
+        }
+        let row;
+        (row, *input) = read_any_terms_row(input)?;
+        return Some(EncodedRow::Terms(row));
     }
     let mut is_canonical = true;
     *input = &input[1..];
@@ -126,7 +129,35 @@ pub(crate) fn read_row<'a>(input: &mut &'a [u8]) -> Option<EncodedRow<'a>> {
     Some(EncodedRow::Match { change, digest, is_canonical })
 }
 
-fn read_flagged_row<'a>(input: &mut &'a [u8]) -> Option<TermsRow<'a>> {
+/// Leaves `input` unchanged unless the row is canonical, has no optional terms, and has no very large value.
+#[inline(always)]
+fn read_usual_row<'a>(input: &mut &'a [u8]) -> Option<TermsRow<'a>> {
+    let (&length @ ..0x80, remainder) = input.split_first()? else { return None };
+    let (id_suffix, remainder) = remainder.split_at_checked(length.into())?;
+    let (&flags @ ..OPTIONAL_TERMS_FLAG, mut remainder) = remainder.split_first()? else {
+        return None;
+    };
+    let [counterparty, instrument] = read_varint_pair(&mut remainder)?;
+    let [quantity, amount] = read_varint_pair(&mut remainder)?;
+    let terms = TradeTerms {
+        side: if flags & SELL_FLAG == 0 { Side::Buy } else { Side::Sell },
+        counterparty: MemberId(counterparty.try_into().ok()?),
+        instrument: AssetId(instrument.try_into().ok()?),
+        quantity,
+        amount,
+    };
+    // Whether a row changes the version is unpredictable, so this has no branch.
+    let trailer_length = decode_short_varint(remainder)?.1 * usize::from(flags & VERSION_FLAG != 0);
+    let trailer;
+    (trailer, *input) = remainder.split_at(trailer_length);
+    let (row, flags) = (TradeRow { id_suffix, terms }, flags & !SELL_FLAG);
+    Some(TermsRow { row, flags, trailer, optional_terms: &[], is_canonical: true })
+}
+
+/// Also returns the rest of `input`.
+#[inline(never)]
+fn read_any_terms_row(mut input: &[u8]) -> Option<(TermsRow<'_>, &[u8])> {
+    let input = &mut input;
     let mut is_canonical = *input.first()? < 0x80;
     let (id_suffix, flags) = (read_bytes(input)?, *input.split_off_first()?);
     (flags < FLAGS_BOUND).then_some(())?;
@@ -149,7 +180,7 @@ fn read_flagged_row<'a>(input: &mut &'a [u8]) -> Option<TermsRow<'a>> {
     let [trailer, optional_terms] =
         [trailer, optional_terms].map(|it| &it[..it.len() - input.len()]);
     let (row, flags) = (TradeRow { id_suffix, terms }, flags & !SELL_FLAG);
-    Some(TermsRow { row, flags, trailer, optional_terms, is_canonical })
+    Some((TermsRow { row, flags, trailer, optional_terms, is_canonical }, input))
 }
 
 /// Returns the `change` of an [`EncodedRow::Match`] of `number` that follows one of `previous_number`.

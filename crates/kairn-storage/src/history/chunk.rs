@@ -24,7 +24,7 @@ pub(super) use self::writer::ChunkWriter;
 use super::{
     page::HistoryPage,
     records::ChunkRecord,
-    table::{MAX_EARLIER_TABLES, ReceivedTrades, TableReader},
+    table::{EarlierTables, MAX_EARLIER_TABLES, TableReader},
 };
 use crate::{Format, Result, StorageError, files::ImmutableFile};
 
@@ -228,8 +228,8 @@ impl Chunk {
         after_index: LogIndex,
         max_bytes: usize,
     ) -> Result<HistoryPage> {
-        let (mut page, mut received) =
-            (HistoryPage::begin_after(after_index), ReceivedTrades::new());
+        let (mut page, mut earlier_tables) =
+            (HistoryPage::begin_after(after_index), EarlierTables::new());
         while page.through_index < self.header.through_index {
             let block = self.blocks.read().find_block(stream, page.through_index);
             let Some(block) = block.filter(|it| it.last_index <= self.header.through_index) else {
@@ -240,7 +240,7 @@ impl Chunk {
                 Some(position) => self.read_table(
                     (position, stream),
                     &block,
-                    &mut received,
+                    &mut earlier_tables,
                     &mut page,
                     max_bytes,
                 )?,
@@ -345,13 +345,8 @@ impl Chunk {
             .map_err(|_| self.build_block_error(block))
     }
 
-    /// Calls `read` with the trades of `stream` in the table at `position`. It returns `None` for
-    /// malformed input.
-    fn open_table<T>(
-        &self,
-        (position, stream): (usize, StreamId),
-        read: impl FnOnce(TableReader) -> Result<Option<T>>,
-    ) -> Result<T> {
+    /// Returns a reader of the trades of `stream` in the table at `position`.
+    fn open_table(&self, position: usize, stream: StreamId) -> Result<TableReader> {
         let table = self.blocks.read().tables[position];
         let directory = self.read_block(&table.directory)?;
         let reader = TableReader::new(&directory, stream)
@@ -361,38 +356,30 @@ impl Chunk {
             let offset = table.tiles.offset.saturating_add(range.start as u64);
             self.file.read_appending(offset, range.len(), &mut tiles)?;
         }
-        let result = reader.load_tiles(&tiles).map_or(Ok(None), read)?;
-        result.ok_or_else(|| self.build_block_error(&table.tiles))
+        reader.load_tiles(tiles).ok_or_else(|| self.build_block_error(&table.tiles))
     }
 
-    /// Extends `page`, and returns false if `max_bytes` ended it. `received` is a cache for `stream`.
+    /// Extends `page`, and returns false if `max_bytes` ended it. `earlier_tables` is a cache for `stream`.
     fn read_table(
         &self,
         (position, stream): (usize, StreamId),
-        residual: &Block,
-        received: &mut ReceivedTrades,
+        block: &Block,
+        earlier_tables: &mut EarlierTables,
         page: &mut HistoryPage,
         max_bytes: usize,
     ) -> Result<bool> {
-        let residual = self.read_block(residual)?;
-        received.retain(|earlier, _| earlier + MAX_EARLIER_TABLES >= position);
-        self.open_table((position, stream), |reader| {
-            let Some((table_count, events)) = reader.split_residual(&residual) else {
-                return Ok(None);
-            };
-            for earlier in (position + 1).saturating_sub(table_count)..position {
-                if let Entry::Vacant(entry) = received.entry(earlier) {
-                    entry.insert(
-                        self.open_table((earlier, stream), |it| Ok(it.decode_received_trades()))?,
-                    );
-                }
+        let (residual, reader) = (self.read_block(block)?, self.open_table(position, stream)?);
+        let (table_count, events) =
+            reader.split_residual(&residual).ok_or_else(|| self.build_block_error(block))?;
+        earlier_tables.retain(|earlier, _| earlier + MAX_EARLIER_TABLES >= position);
+        for earlier in (position + 1).saturating_sub(table_count)..position {
+            if let Entry::Vacant(entry) = earlier_tables.entry(earlier) {
+                entry.insert(self.open_table(earlier, stream)?);
             }
-            if table_count > 0 {
-                let Some(trades) = reader.decode_received_trades() else { return Ok(None) };
-                received.insert(position, trades);
-            }
-            Ok(reader.extend_page(events, received, page, max_bytes))
-        })
+        }
+        let is_complete = reader.extend_page(events, earlier_tables, page, max_bytes);
+        earlier_tables.insert(position, reader);
+        is_complete.ok_or_else(|| self.build_block_error(block))
     }
 
     fn build_block_error(&self, block: &Block) -> StorageError {

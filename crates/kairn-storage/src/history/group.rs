@@ -15,6 +15,7 @@ use crate::{
 /// The indexes of variants of `Event`.
 const TRADE_RECEIVED_TAG: u8 = 0;
 const COMMAND_RECORDED_TAG: u8 = 1;
+const MATCH_CHANGED_TAG: u8 = 12;
 const COUNTERPARTY_SUBMITTED_TAG: u8 = 20;
 
 /// A `CommandRecorded` event of a `TradeGroup` with an accepted trade, or of a `RowGroup` that applied.
@@ -198,6 +199,15 @@ pub(super) fn write_received_frame(
         length @ ..0x80 => output[event_offset - 1] = length as u8,
         length => widen_length(length, event_offset - 1, output),
     }
+}
+
+/// Appends the `MatchChanged` event which reports that the trades `numbers` are matched.
+#[inline(always)]
+pub(super) fn write_match_notice(numbers: &[u64], output: &mut Vec<u8>) {
+    output.push(MATCH_CHANGED_TAG);
+    write_varint(numbers.len() as u64, output);
+    numbers.iter().for_each(|number| write_varint(*number, output));
+    output.push(true.into());
 }
 
 /// Replaces the byte at `offset` with the varint of `length`.

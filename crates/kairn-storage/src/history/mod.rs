@@ -36,13 +36,14 @@ pub use catalog::Tier;
 use catalog::{Catalog, Location};
 pub use chunk::Chunk;
 use chunk::ChunkWriter;
+use group::RecordedGroup;
 pub use handle::HistoryHandle;
 pub use import::{ChunkImport, VerifiedImport};
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, EventBuffer, LogIndex};
 pub use page::HistoryPage;
 use parking_lot::{Mutex, RwLock};
-use span::Span;
+use span::{Span, SpanCapacity};
 
 use crate::{
     Result, StorageError, background::BackgroundWorker, error::FailureLatch, files::ImmutableFile,
@@ -53,8 +54,13 @@ const MAX_CACHED_SPANS: usize = 64;
 /// Older spans leave the page cache. It then reuses their pages, instead of taking fresh ones, which
 /// are slow on a virtual machine, or those of the trade-id index, which `Admission` reads.
 const MAX_PAGE_CACHED_SPANS: usize = 48;
-/// An entry is large if its events exceed this fraction of `spill_bytes`.
-const LARGE_ENTRY_DIVISOR: usize = 8;
+
+/// At a high rate every entry of trades has an eighth of a span, and its own span would cost more than it saves.
+fn is_large_entry(events: &EventBuffer, spill_bytes: usize) -> bool {
+    let has_trades = || events.iter().any(|(_, event)| RecordedGroup::parse(event).is_some());
+    events.count_bytes() > spill_bytes / 2
+        || events.count_bytes() > spill_bytes / 8 && !has_trades()
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryOptions {
@@ -89,8 +95,8 @@ impl Default for HistoryOptions {
 #[derive(Default)]
 struct Tail {
     active: Span,
-    /// An empty span, to become the next active one.
-    spare: Span,
+    /// That of the last span which was frozen because it was full.
+    capacity: SpanCapacity,
     /// Consecutive spans that end where `active` starts.
     frozen: VecDeque<Arc<Span>>,
     /// The number of spans at the front of `frozen` that are on disk.
@@ -102,8 +108,10 @@ struct Tail {
 
 impl Tail {
     fn freeze_active_span(&mut self) {
-        let next = std::mem::take(&mut self.spare).start_after(self.active.through_index);
-        self.frozen.push_back(Arc::new(std::mem::replace(&mut self.active, next)));
+        let next = Span::new(self.active.through_index, &self.capacity);
+        let mut span = std::mem::replace(&mut self.active, next);
+        span.trim_capacity();
+        self.frozen.push_back(Arc::new(span));
     }
 
     /// Appends `span`, which starts where the active span ends.
@@ -112,14 +120,15 @@ impl Tail {
         if self.active.through_index > self.active.after_index {
             self.freeze_active_span();
         }
-        self.active = std::mem::take(&mut self.active).start_after(span.through_index);
+        (self.active.after_index, self.active.through_index) =
+            (span.through_index, span.through_index);
         self.frozen.push_back(Arc::new(span));
     }
 
     /// Leaves out the largest span. A batch's statements can exceed the cache by themselves, and
     /// would have to be written before they are sent.
     fn count_frozen_bytes(&self, first_position: usize) -> usize {
-        let byte_counts = self.frozen.range(first_position..).map(|span| span.byte_count);
+        let byte_counts = self.frozen.range(first_position..).map(|span| span.count_bytes());
         byte_counts.clone().sum::<usize>() - byte_counts.max().unwrap_or(0)
     }
 
@@ -128,7 +137,7 @@ impl Tail {
     fn select_unwritten_spans(&self, spill_bytes: usize) -> Vec<Arc<Span>> {
         let (unwritten, mut byte_count) = (self.frozen.range(self.written_count..), 0);
         let last_position = unwritten.clone().position(|span| {
-            byte_count += span.byte_count;
+            byte_count += span.count_bytes();
             byte_count >= spill_bytes || span.sealed_batch.is_some()
         });
         unwritten.take(last_position.map_or(0, |position| position + 1)).cloned().collect()
@@ -189,14 +198,8 @@ impl Shared {
         let mut tail = self.tail.write();
         tail.written_count += span_count;
         let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
-        let mut evicted = tail.evict_spans(self.options.cache_bytes);
-        drop((tail, previous_chunk));
-        // The buffers of one entry's span do not have the sizes that the active span needs.
-        evicted.retain(|span| span.through_index > span.after_index + 1);
-        if let Some(mut spare) = evicted.pop().and_then(Arc::into_inner).map(Span::recycle_buffers)
-        {
-            std::mem::swap(&mut self.tail.write().spare, &mut spare);
-        }
+        let evicted = tail.evict_spans(self.options.cache_bytes);
+        drop((tail, previous_chunk, evicted));
         Ok(true)
     }
 
@@ -268,7 +271,7 @@ impl History {
         let mut output = self.shared.output.lock();
         output.chunk = None;
         self.shared.failure.run(|| self.shared.catalog.reset(batch_id))?;
-        let active = Span::default().start_after(log_index);
+        let active = Span::new(log_index, &SpanCapacity::default());
         *self.shared.tail.write() = Tail { active, sealed_batch: batch_id, ..Tail::default() };
         Ok(())
     }
@@ -282,21 +285,23 @@ impl History {
             let reason = format!("log_index {log_index} is not above {through_index}");
             return events.is_empty().then_some(()).ok_or(StorageError::InvalidArgument(reason));
         }
-        if events.count_bytes() > self.shared.options.spill_bytes / LARGE_ENTRY_DIVISOR {
-            let span = Span::from_entry(through_index, log_index, events);
+        if is_large_entry(events, self.shared.options.spill_bytes) {
+            let mut span = Span::new(through_index, &SpanCapacity::default());
+            span.append(log_index, events);
             let mut tail = self.shared.tail.write();
             tail.push_frozen_span(span);
             // Funding calls are a large entry, and compression would then delay finality.
-            let unwritten = tail.frozen.range(tail.written_count..).map(|span| span.byte_count);
+            let unwritten = tail.frozen.range(tail.written_count..).map(|span| span.count_bytes());
             let is_deferred = unwritten.sum::<usize>() < self.shared.options.spill_bytes * 2;
             drop(tail);
             return if is_deferred { Ok(()) } else { self.schedule_writes() };
         }
         let mut tail = self.shared.tail.write();
         tail.active.append(log_index, events);
-        if tail.active.byte_count < self.shared.options.spill_bytes {
+        if tail.active.count_bytes() < self.shared.options.spill_bytes {
             return Ok(());
         }
+        tail.capacity = tail.active.measure_capacity();
         tail.freeze_active_span();
         drop(tail);
         self.schedule_writes()

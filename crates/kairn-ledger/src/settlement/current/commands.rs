@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, MemberId, Outcome, PublicKey, Receipt, Rejection, Signature, StreamId,
-    SubmissionNotice, TradeNumber,
+    Event, EventBuffer, MemberId, Outcome, PartyMatch, PublicKey, Receipt, Rejection, Signature,
+    StreamId, SubmissionNotice, build_match_notices,
 };
 
 use super::{CurrentSettlement, Member};
@@ -166,7 +166,8 @@ impl CurrentSettlement {
                 self.authorise_batch(member, version, authorisation, is_automatic)?
             }
             Request::InstructTrades { hand_overs, items } => {
-                self.apply_changes(hand_overs, notices);
+                let mut matches = self.apply_changes(hand_overs, notices);
+                notices.extend(build_match_notices(&mut matches, true));
                 let outcomes = items.into_iter().map(|item| match item {
                     RoutedInstruction::Decided(outcome) => outcome,
                     RoutedInstruction::Forwarded(it) => self.book.apply_instruction(it, notices),
@@ -179,7 +180,7 @@ impl CurrentSettlement {
                 let changes = trades.flat_map(|trade| {
                     [trade.buyer, trade.seller].map(|party| (party, trade.number))
                 });
-                add_match_notices(changes.collect(), false, notices);
+                notices.extend(build_match_notices(&mut Vec::from_iter(changes), false));
             }
             Request::Instruct(..) | Request::InstructEach(..) => {
                 unreachable!("rules 6 have no such request")
@@ -213,29 +214,22 @@ impl CurrentSettlement {
             }
         }
         let mut notices = Notices::new();
-        self.apply_changes(rows.changes, &mut notices);
+        let mut matches = self.apply_changes(rows.changes, &mut notices);
         push_notices(notices, events);
+        events.push_matches(&mut matches);
     }
 
-    pub(super) fn apply_changes(&mut self, changes: Vec<BookChange>, notices: &mut Notices) {
+    /// Returns the parties of the trades that are now matched, whose notices follow `notices`.
+    pub(super) fn apply_changes(
+        &mut self,
+        changes: Vec<BookChange>,
+        notices: &mut Notices,
+    ) -> Vec<PartyMatch> {
         let mut matches = Vec::with_capacity(2 * changes.len());
         changes.iter().for_each(|change| self.book.prefetch_change(change));
         changes
             .into_iter()
             .for_each(|change| self.book.apply_change(change, &mut matches, notices));
-        add_match_notices(matches, true, notices);
+        matches
     }
-}
-
-/// Adds one notice for each member of `changes`, with its trades in ascending order.
-fn add_match_notices(
-    mut changes: Vec<(MemberId, TradeNumber)>,
-    is_matched: bool,
-    notices: &mut Notices,
-) {
-    changes.sort_unstable();
-    notices.extend(changes.chunk_by(|left, right| left.0 == right.0).map(|changes| {
-        let trades = changes.iter().map(|(_, number)| *number).collect();
-        (changes[0].0, Event::MatchChanged { trades, is_matched })
-    }));
 }

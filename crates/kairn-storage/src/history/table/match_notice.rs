@@ -7,13 +7,10 @@
 use kairn_protocol::{RowResult, TradeNumber};
 
 use crate::{
+    history::group::write_match_notice,
     packing::{read_varint, write_varint},
     trade_rows::{apply_change, encode_change},
 };
-
-/// The index of the variant `Event::MatchChanged`.
-const MATCH_CHANGED_TAG: u8 = 12;
-const IS_MATCHED: u8 = 1;
 
 /// The state that the writer and the reader of one residual both keep.
 #[derive(Default)]
@@ -22,14 +19,6 @@ pub(super) struct MatchNotices {
     /// Those of the last `RowGroup` of the current log index.
     duplicates: Vec<u64>,
     numbers: Vec<u64>,
-    encoded: Vec<u8>,
-}
-
-fn write_notice(numbers: &[u64], output: &mut Vec<u8>) {
-    output.push(MATCH_CHANGED_TAG);
-    write_varint(numbers.len() as u64, output);
-    numbers.iter().for_each(|number| write_varint(*number, output));
-    output.push(IS_MATCHED);
 }
 
 impl MatchNotices {
@@ -50,38 +39,27 @@ impl MatchNotices {
         }
     }
 
-    /// Appends the body of `event`. Returns `None`, and appends nothing, if it has no such body.
-    #[inline]
-    pub fn write_body(&mut self, event: &[u8], output: &mut Vec<u8>) -> Option<()> {
-        let [MATCH_CHANGED_TAG, input @ .., IS_MATCHED] = event else { return None };
-        let input = &mut { input };
-        read_varint(input).filter(|count| *count > 0)?;
-        self.numbers.clear();
-        self.numbers.extend(std::iter::from_fn(|| read_varint(input)));
-        self.encoded.clear();
-        write_notice(&self.numbers, &mut self.encoded);
-        (self.encoded == event).then_some(())?;
+    /// Appends the body of the notice of `numbers`, which ascend.
+    #[inline(always)]
+    pub fn write_body(&mut self, numbers: &[u64], output: &mut Vec<u8>) {
         output.push(0);
-        if self.duplicates.len() == self.numbers.len() {
+        if self.duplicates.len() == numbers.len() {
             self.duplicates.sort_unstable();
-        }
-        if self.duplicates != self.numbers {
-            let mut previous = self.first_number;
-            for number in &self.numbers {
-                write_varint(
-                    encode_change(std::mem::replace(&mut previous, *number), *number),
-                    output,
-                );
+            if self.duplicates.iter().eq(numbers) {
+                return;
             }
         }
-        Some(())
+        let mut previous = self.first_number;
+        for number in numbers {
+            write_varint(encode_change(std::mem::replace(&mut previous, *number), *number), output);
+        }
     }
 
     /// Appends the event. `body` follows the empty literal.
     pub fn write_event(&mut self, mut body: &[u8], output: &mut Vec<u8>) -> Option<()> {
         if body.is_empty() {
             self.duplicates.sort_unstable();
-            write_notice(&self.duplicates, output);
+            write_match_notice(&self.duplicates, output);
             return Some(());
         }
         let mut number = self.first_number;
@@ -90,7 +68,7 @@ impl MatchNotices {
             number = apply_change(number, read_varint(&mut body)?);
             self.numbers.push(number);
         }
-        write_notice(&self.numbers, output);
+        write_match_notice(&self.numbers, output);
         Some(())
     }
 }

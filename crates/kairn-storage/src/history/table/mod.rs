@@ -11,6 +11,7 @@ mod match_notice;
 mod pack;
 mod prefix;
 mod read;
+mod repeats;
 mod residual;
 mod row_format;
 mod row_group;
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::row_format::RowFormat;
 pub(super) use self::{
     pack::pack_trades,
-    read::{ReceivedTrades, TableReader},
+    read::{EarlierTables, TableReader},
     residual::ResidualWriter,
 };
 use super::span::Span;
@@ -33,8 +34,8 @@ use crate::packing::count_bits;
 
 const CHECKSUM_BYTES: usize = 8;
 /// A residual refers to the trades of at most this many tables before its own. At a million trades a
-/// second they cover 250 ms, after which a node matches by number; see `journal/storage-format-3.md`.
-pub(super) const MAX_EARLIER_TABLES: usize = 4;
+/// second they cover 400 ms, after which a node matches by number; see `journal/storage-format-3.md`.
+pub(super) const MAX_EARLIER_TABLES: usize = 8;
 /// A row's date and the index of its variant together have at most this many bits.
 const MAX_DATE_AND_VARIANT_BITS: u32 = 16;
 
@@ -45,17 +46,12 @@ pub(super) fn has_row_groups(spans: &[Arc<Span>]) -> bool {
 
 /// In format 3, a list of the distinct values for each submitter's band follows the [`Directory`], and
 /// a row's key has an index into it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct RowVariant<Bytes> {
+#[derive(Serialize, Deserialize)]
+struct RowVariant {
     /// Whether the id starts with its submitter's prefix, which the row then omits.
     has_prefix: bool,
     /// The receiver's event after the amount. Only a `TradeReceived` has nothing there.
-    ending: Bytes,
-}
-
-impl RowVariant<&[u8]> {
-    /// That of every row in format 2.
-    const FORMAT_2: Self = Self { has_prefix: true, ending: &[] };
+    ending: Vec<u8>,
 }
 
 /// Returns the width of an index into `variant_count` variants.

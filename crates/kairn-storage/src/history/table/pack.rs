@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{MemberId, encode, encode_into, prefetch_line};
+use kairn_protocol::{MemberId, encode, encode_into};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
@@ -25,8 +25,8 @@ use crate::{
 /// The mean number of trades in a tile. Smaller tiles mean fewer trades of others in a member's read,
 /// but more reads and more checksums.
 const TILE_TRADES: usize = 128;
-/// How far a pass over a group's rows loads ahead.
-const PREFETCH_BYTES: usize = 512;
+/// A pass loads the group that is this many ahead.
+const PREFETCH_GROUPS: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct TableGroup<'a> {
@@ -105,7 +105,7 @@ pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, V
         variants: Vec::new(),
         key_buffer: Vec::new(),
         body_buffer: Vec::new(),
-        output: Vec::with_capacity(spans.iter().map(|span| span.byte_count).sum::<usize>() / 2),
+        output: Vec::with_capacity(spans.iter().map(|span| span.count_bytes()).sum::<usize>() / 2),
         tile_offsets: vec![[0; 4]],
     };
     let mut groups_by_band = vec![Vec::new(); band_count];
@@ -140,25 +140,31 @@ struct Tile<'a> {
     last_ordinal: u32,
 }
 
+/// The optional terms of a variant, and its index.
+type CachedVariant<'a> = (&'a [u8], u32);
+
 #[derive(Default)]
 struct VariantTable<'a> {
-    variants: Vec<RowVariant<Vec<u8>>>,
+    variants: Vec<RowVariant>,
     indexes: BTreeMap<(bool, Option<Notice<'a>>), u32>,
-    /// A cache for rows without optional terms: by `has_prefix`, and then by `is_unmatched` or no notice.
-    plain_indexes: [[Option<u32>; 3]; 2],
+    /// That of the last row: by `has_prefix`, and then by `is_unmatched` or no notice.
+    last_indexes: [[Option<CachedVariant<'a>>; 3]; 2],
 }
 
 impl<'a> VariantTable<'a> {
     #[inline(always)]
     fn get_or_insert_index(&mut self, has_prefix: bool, notice: Option<Notice<'a>>) -> u32 {
-        if notice.is_some_and(|it| !it.optional_terms.is_empty()) {
-            return self.search_index(has_prefix, notice);
-        }
         let (row, column) =
             (usize::from(has_prefix), notice.map_or(2, |it| it.is_unmatched.into()));
-        let index = self.plain_indexes[row][column]
-            .unwrap_or_else(|| self.search_index(has_prefix, notice));
-        *self.plain_indexes[row][column].insert(index)
+        let optional_terms = notice.map_or(&[][..], |it| it.optional_terms);
+        match self.last_indexes[row][column] {
+            Some(([], index)) if optional_terms.is_empty() => index,
+            Some((last_terms, index)) if last_terms == optional_terms => index,
+            _ => {
+                let index = self.search_index(has_prefix, notice);
+                self.last_indexes[row][column].insert((optional_terms, index)).1
+            }
+        }
     }
 
     fn search_index(&mut self, has_prefix: bool, notice: Option<Notice<'a>>) -> u32 {
@@ -179,7 +185,7 @@ struct Packer<'a> {
     min_date: u16,
     date_bits: u32,
     /// Those of each band so far.
-    variants: Vec<Vec<RowVariant<Vec<u8>>>>,
+    variants: Vec<Vec<RowVariant>>,
     /// Those of the current submitter's band, by the receiver's band.
     tiles: Vec<Tile<'a>>,
     key_buffer: Vec<u8>,
@@ -209,7 +215,10 @@ impl<'a> Packer<'a> {
 
     fn distribute_rows(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowStatistics {
         let (mut statistics, mut variants) = (RowStatistics::default(), VariantTable::default());
-        for &TableGroup { span, group, first_ordinal } in groups {
+        for (index, &TableGroup { span, group, first_ordinal }) in groups.iter().enumerate() {
+            if let Some(next) = groups.get(index + PREFETCH_GROUPS) {
+                next.span.prefetch_group(next.group);
+            }
             let recorded = span.parse_group(group);
             let prefix = &self.prefixes[group.submitter.to_index()][..];
             // The part of the group's prefix that each of its rows must store, if it has the member's.
@@ -218,7 +227,6 @@ impl<'a> Packer<'a> {
                 (group.submitter.0 - self.band_bounds[band], group.date - self.min_date);
             let mut ordinal = first_ordinal;
             recorded.visit_accepted_rows(|AcceptedRow { row, notice, .. }| {
-                prefetch_line(row.id_suffix, PREFETCH_BYTES);
                 let receiver_band = self.bands[row.terms.counterparty.to_index()];
                 let tile = &mut self.tiles[usize::from(receiver_band)];
                 let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);

@@ -41,13 +41,15 @@ pub(super) fn find_frequent_prefixes(groups: &[TableGroup], member_count: usize)
     }
     for (prefix, mut ids) in prefixes.iter_mut().zip(samples) {
         ids.sort_unstable();
-        let pairs =
-            (0..ids.len()).flat_map(|first| (first + 1..ids.len()).map(move |it| (first, it)));
-        let candidates = pairs.map(|(first, last)| {
-            let length = count_common_bytes(&ids[first], &ids[last]);
-            (length * (last - first), &ids[first][..length])
+        let lengths = Vec::from_iter(ids.array_windows().map(|[a, b]| count_common_bytes(a, b)));
+        // The ids of a sorted range share the shortest prefix that two neighbours share.
+        let candidates = ids.iter().enumerate().flat_map(|(first, id)| {
+            (1..).zip(&lengths[first..]).scan(usize::MAX, move |length, (count, next_length)| {
+                *length = (*length).min(*next_length);
+                (*length >= MIN_COMMON_LENGTH).then(|| (*length * count, &id[..*length]))
+            })
         });
-        if let Some((_, frequent)) = candidates.max().filter(|it| it.1.len() >= MIN_COMMON_LENGTH) {
+        if let Some((_, frequent)) = candidates.max() {
             *prefix = frequent.to_vec();
         }
     }

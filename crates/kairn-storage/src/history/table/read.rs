@@ -26,6 +26,9 @@ use crate::{
     trade_rows::{write_trade_row, write_values},
 };
 
+/// That of every row in format 2.
+static FORMAT_2_VARIANT: RowVariant = RowVariant { has_prefix: true, ending: Vec::new() };
+
 /// A trade of the reader's member, of which only the key and the ordinal are decoded.
 #[derive(Clone, Copy)]
 struct RowPosition {
@@ -69,21 +72,14 @@ fn sort_rows(mut rows: Vec<RowPosition>) -> Vec<RowPosition> {
     input
 }
 
-/// A decoded trade that another member submitted, with the terms of the reader's member.
-pub(in crate::history) struct ReceivedTrade {
-    number: u64,
-    terms: TradeTerms,
-    id: [u8; MAX_TRADE_ID_BYTES],
-    id_length: u8,
-}
-
-/// One member's received trades in ascending order of number, by the position of their table in the chunk.
-pub(in crate::history) type ReceivedTrades = BTreeMap<usize, Vec<ReceivedTrade>>;
+/// The readers of one stream's earlier tables, by the position of the table in the chunk.
+pub(in crate::history) type EarlierTables = BTreeMap<usize, TableReader>;
 
 struct MemberTrades<'a> {
-    reader: &'a TableReader<'a>,
+    reader: &'a TableReader,
     submitted: &'a [RowPosition],
-    received: &'a ReceivedTrades,
+    /// The earlier tables and then `reader`, each with the number of its first trade.
+    window: Vec<(u64, &'a TableReader)>,
 }
 
 impl TradeSource for MemberTrades<'_> {
@@ -98,36 +94,43 @@ impl TradeSource for MemberTrades<'_> {
         TradeNumber(number): TradeNumber,
         id: &mut IdBuffer,
     ) -> Option<(TradeTerms, usize)> {
-        let mut tables = self.received.values();
-        let trades = tables.rfind(|trades| trades.first().is_some_and(|it| it.number <= number))?;
-        let trade = &trades[trades.binary_search_by_key(&number, |it| it.number).ok()?];
-        *id.first_chunk_mut()? = trade.id;
-        Some((trade.terms, trade.id_length.into()))
+        let index = self.window.partition_point(|(first, _)| *first <= number).checked_sub(1)?;
+        let reader = self.window[index].1;
+        let row = reader.find_received_row(number)?;
+        let (terms, id_length) = reader.decode_row(row, id)?;
+        let trade = terms.to_trade(MemberId(row.submitter), TradeNumber(number));
+        Some((trade.to_terms(row.receiver), id_length))
     }
 }
 
-pub(in crate::history) struct TableReader<'a> {
-    directory: Directory<'a>,
+pub(in crate::history) struct TableReader {
+    runs: Vec<Run>,
+    band_bounds: Vec<u16>,
+    tile_offsets: Vec<u8>,
+    min_date: u16,
+    date_bits: u8,
     /// By the submitter's band. It is empty in format 2.
-    variants: Vec<Vec<RowVariant<&'a [u8]>>>,
+    variants: Vec<Vec<RowVariant>>,
     /// By the submitter's band.
-    decoders: Vec<RowDecoder<'a>>,
+    decoders: Vec<RowDecoder>,
     /// The member and its band, unless the stream can have no trade.
     member: Option<(u16, usize)>,
     /// One more than there are members.
     prefix_offsets: Vec<usize>,
     /// The directory's prefixes, with room to copy a whole id's length from any of them.
     prefixes: Vec<u8>,
-    tiles: &'a [u8],
+    tiles: Vec<u8>,
     /// The member's trades, in order.
     submitted: Vec<RowPosition>,
     received: Vec<RowPosition>,
+    /// Those of `received`, for a search that stays in the processor's cache.
+    received_ordinals: Vec<u32>,
 }
 
-impl<'a> TableReader<'a> {
-    pub fn new(mut bytes: &'a [u8], stream: StreamId) -> Option<Self> {
+impl TableReader {
+    pub fn new(mut bytes: &[u8], stream: StreamId) -> Option<Self> {
         let directory: Directory = decode_next(&mut bytes).ok()?;
-        let variants: Vec<Vec<RowVariant<&[u8]>>> =
+        let variants: Vec<Vec<RowVariant>> =
             if bytes.is_empty() { Vec::new() } else { decode(bytes).ok()? };
         let max_variant_count = variants.iter().map(Vec::len).max().unwrap_or(0);
         let Directory { runs, band_bounds, row_formats, prefix_lengths, .. } = &directory;
@@ -158,18 +161,23 @@ impl<'a> TableReader<'a> {
             member: member.map(|member| add_band(member as u16)),
             prefix_offsets,
             prefixes: [directory.prefixes, &[0; MAX_TRADE_ID_BYTES]].concat(),
-            tiles: &[],
+            tiles: Vec::new(),
             submitted: Vec::new(),
             received: Vec::new(),
+            received_ordinals: Vec::new(),
             variants,
-            directory,
+            tile_offsets: directory.tile_offsets.to_vec(),
+            min_date: directory.min_date,
+            date_bits: directory.date_bits,
+            band_bounds: directory.band_bounds,
+            runs: directory.runs,
         };
         let is_ordered = |index| reader.get_tile_offset(index) <= reader.get_tile_offset(index + 1);
         reader.iter_tile_ranges().flatten().all(is_ordered).then_some(reader)
     }
 
     fn get_tile_offset(&self, index: usize) -> usize {
-        u32::from_le_bytes(self.directory.tile_offsets.as_chunks().0[index]) as usize
+        u32::from_le_bytes(self.tile_offsets.as_chunks().0[index]) as usize
     }
 
     /// Returns the ascending ranges of the indexes of the member's tiles.
@@ -190,7 +198,7 @@ impl<'a> TableReader<'a> {
     }
 
     /// Finds the member's trades. `tiles` are the bytes of [`Self::iter_byte_ranges`].
-    pub fn load_tiles(mut self, tiles: &'a [u8]) -> Option<Self> {
+    pub fn load_tiles(mut self, tiles: Vec<u8>) -> Option<Self> {
         self.tiles = tiles;
         let (mut lists, mut buffer, mut offset) = (<[Vec<_>; 2]>::default(), Vec::new(), 0);
         for index in self.iter_tile_ranges().flatten() {
@@ -201,6 +209,7 @@ impl<'a> TableReader<'a> {
             offset += length;
         }
         [self.submitted, self.received] = lists.map(sort_rows);
+        self.received_ordinals = self.received.iter().map(|row| row.ordinal).collect();
         Some(self)
     }
 
@@ -215,7 +224,7 @@ impl<'a> TableReader<'a> {
         buffer: &mut Vec<ScannedRow>,
         lists: &mut [Vec<RowPosition>; 2],
     ) -> Option<()> {
-        let (band_bounds, (member, member_band)) = (&self.directory.band_bounds, self.member?);
+        let (band_bounds, (member, member_band)) = (&self.band_bounds, self.member?);
         let (mut bytes, checksum) =
             self.tiles.get(range.clone())?.split_last_chunk::<CHECKSUM_BYTES>()?;
         (xxh3_64_with_seed(bytes, index as u64) == u64::from_le_bytes(*checksum)).then_some(())?;
@@ -228,7 +237,7 @@ impl<'a> TableReader<'a> {
         let first_members = bands.map(|band| band_bounds[band]);
         let [submitter_bits, receiver_bits] = bands.map(|band| get_member_bits(band_bounds, band));
         let receiver_shift = decoder.format.get_head_bits()
-            + u32::from(self.directory.date_bits)
+            + u32::from(self.date_bits)
             + self.get_variant_bits(bands[0]);
         let key_bits = receiver_shift + receiver_bits + submitter_bits;
         let body_offset = key_offset + (row_count * key_bits as usize).div_ceil(8);
@@ -240,8 +249,8 @@ impl<'a> TableReader<'a> {
             let (shift, width) = fields[role];
             let mask = mask_bits(u64::MAX, width) << shift;
             let expected = u64::from(member - first_members[role]) << shift;
-            let mut keys = BitReader { bytes: self.tiles, bit_position: 8 * key_offset };
-            let mut bodies = BitReader { bytes: self.tiles, bit_position: 8 * body_offset };
+            let mut keys = BitReader { bytes: &self.tiles, bit_position: 8 * key_offset };
+            let mut bodies = BitReader { bytes: &self.tiles, bit_position: 8 * body_offset };
             let (matches, mut count, mut ordinal) = (&mut buffer[..], 0usize, 0u32);
             for _ in 0..row_count {
                 let (key, bit_position) = (keys.read_word(key_bits), bodies.bit_position);
@@ -266,14 +275,13 @@ impl<'a> TableReader<'a> {
 
     /// Returns the trade's date and its variant.
     #[inline(always)]
-    fn decode_variant(&self, row: &RowPosition) -> Option<(u16, RowVariant<&'a [u8]>)> {
-        let (Directory { min_date, date_bits, .. }, band) =
-            (&self.directory, usize::from(row.band));
+    fn decode_variant(&self, row: &RowPosition) -> Option<(u16, &RowVariant)> {
+        let (Self { min_date, date_bits, .. }, band) = (self, usize::from(row.band));
         let fields = u64::from(row.head) >> self.decoders[band].format.get_head_bits();
         let index = mask_bits(fields >> date_bits, self.get_variant_bits(band)) as usize;
         let variant =
-            self.variants.get(band).map_or(Some(&RowVariant::FORMAT_2), |it| it.get(index))?;
-        Some((min_date.wrapping_add(mask_bits(fields, (*date_bits).into()) as u16), *variant))
+            self.variants.get(band).map_or(Some(&FORMAT_2_VARIANT), |it| it.get(index))?;
+        Some((min_date.wrapping_add(mask_bits(fields, (*date_bits).into()) as u16), variant))
     }
 
     /// Returns the trade's terms, and the length of the id that it puts in `id`.
@@ -281,7 +289,7 @@ impl<'a> TableReader<'a> {
     fn decode_row(&self, row: &RowPosition, id: &mut IdBuffer) -> Option<(TradeTerms, usize)> {
         let &[start, end] = self.prefix_offsets.get(usize::from(row.submitter)..)?.first_chunk()?;
         *id.first_chunk_mut::<MAX_TRADE_ID_BYTES>()? = *self.prefixes[start..].first_chunk()?;
-        let mut reader = BitReader { bytes: self.tiles, bit_position: row.bit_position };
+        let mut reader = BitReader { bytes: &self.tiles, bit_position: row.bit_position };
         let decoder = &self.decoders[usize::from(row.band)];
         let prefix_length = (end - start) * usize::from(self.decode_variant(row)?.1.has_prefix);
         decoder.read_body((row.head.into(), row.receiver), &mut reader, id, prefix_length)
@@ -290,7 +298,7 @@ impl<'a> TableReader<'a> {
     /// Returns the run and the number of `row`. `run_index` is at most that of the run, and becomes it.
     #[inline(always)]
     fn find_run(&self, row: &RowPosition, run_index: &mut usize) -> (&Run, u64) {
-        let runs = &self.directory.runs;
+        let runs = &self.runs;
         while runs.get(*run_index + 1).is_some_and(|run| run.first_ordinal <= row.ordinal) {
             *run_index += 1;
         }
@@ -298,22 +306,13 @@ impl<'a> TableReader<'a> {
         (run, run.first_number.wrapping_add((row.ordinal - run.first_ordinal).into()))
     }
 
-    pub fn decode_received_trades(&self) -> Option<Vec<ReceivedTrade>> {
-        let (mut trades, mut run_index, mut id) =
-            (Vec::with_capacity(self.received.len()), 0, [0; _]);
-        for row in &self.received {
-            let (terms, id_length) = self.decode_row(row, &mut id)?;
-            let terms =
-                terms.to_trade(MemberId(row.submitter), TradeNumber(0)).to_terms(row.receiver);
-            let (_, number) = self.find_run(row, &mut run_index);
-            trades.push(ReceivedTrade {
-                number,
-                terms,
-                id: *id.first_chunk()?,
-                id_length: id_length as u8,
-            });
-        }
-        Some(trades)
+    #[inline(always)]
+    fn find_received_row(&self, number: u64) -> Option<&RowPosition> {
+        let run =
+            &self.runs[self.runs.partition_point(|it| it.first_number <= number).checked_sub(1)?];
+        let distance = number.checked_sub(run.first_number)?.try_into().ok()?;
+        let ordinal = run.first_ordinal.checked_add(distance)?;
+        Some(&self.received[self.received_ordinals.binary_search(&ordinal).ok()?])
     }
 
     /// Returns the number of tables, counting back from this one, whose received trades `residual` needs.
@@ -393,22 +392,23 @@ impl<'a> TableReader<'a> {
     }
 
     /// Extends `page` by whole log indexes. Returns false if `max_bytes` ended the page. `residual` is the
-    /// result of [`Self::split_residual`], and `received` has the tables that it needs.
+    /// result of [`Self::split_residual`], and `earlier_tables` has the tables that it needs.
     pub fn extend_page(
         &self,
         mut residual: &[u8],
-        received: &ReceivedTrades,
+        earlier_tables: &EarlierTables,
         page: &mut HistoryPage,
         max_bytes: usize,
     ) -> Option<bool> {
         let after_index: LogIndex = page.through_index;
-        let first_run = self.directory.runs.iter().find(|run| run.log_index > after_index);
+        let first_run = self.runs.iter().find(|run| run.log_index > after_index);
         let first_ordinal = first_run.map_or(u32::MAX, |run| run.first_ordinal);
         let [submitted, received_rows] = [&self.submitted, &self.received]
             .map(|rows| &rows[rows.partition_point(|row| row.ordinal < first_ordinal)..]);
-        let mut trades = MemberTrades { reader: self, submitted, received };
+        let window = earlier_tables.values().chain([self]).map(|it| (it.runs[0].first_number, it));
+        let mut trades = MemberTrades { reader: self, submitted, window: window.collect() };
         let mut received = (received_rows, 0);
-        let mut notices = MatchNotices::new(self.directory.runs[0].first_number);
+        let mut notices = MatchNotices::new(self.runs[0].first_number);
         let mut writer = PageWriter::new(page, max_bytes);
         writer.reserve_trades(received.0.len() + submitted.len() / 2);
         let (mut log_index, mut ordinal, mut event) = (0u64, 0u64, Vec::new());

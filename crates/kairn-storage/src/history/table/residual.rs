@@ -13,11 +13,13 @@ use std::{ops::Range, sync::Arc};
 
 use kairn_protocol::{StreamId, TradeAcks};
 
-use super::{has_row_groups, match_notice::MatchNotices, row_group::RowGroupWriter};
+use super::{
+    has_row_groups, match_notice::MatchNotices, repeats::RepeatFinder, row_group::RowGroupWriter,
+};
 use crate::{
     history::{
-        group::{GroupResults, GroupRow, RecordedGroup},
-        span::Span,
+        group::{GroupResults, GroupRow, RecordedGroup, write_match_notice},
+        span::{EventPosition, Span, StreamEvent},
     },
     packing::{get_offset, write_bytes, write_varint},
 };
@@ -25,7 +27,9 @@ use crate::{
 pub(in crate::history) struct ResidualWriter<'a> {
     spans: &'a [Arc<Span>],
     is_format_3: bool,
-    row_groups: RowGroupWriter<'a>,
+    /// For each span, the result of [`RepeatFinder::count_tables`].
+    table_counts: Vec<Vec<u8>>,
+    row_groups: RowGroupWriter,
     notices: MatchNotices,
     body: Vec<u8>,
 }
@@ -36,34 +40,55 @@ impl<'a> ResidualWriter<'a> {
         spans: &'a [Arc<Span>],
         earlier_tables: impl Iterator<Item = &'a [Arc<Span>]>,
     ) -> Self {
-        let row_groups = RowGroupWriter::new(std::iter::once(spans).chain(earlier_tables));
+        let finder = RepeatFinder::new(std::iter::once(spans).chain(earlier_tables));
+        let table_counts = spans.iter().map(|span| finder.count_tables(span)).collect();
         let first_number = spans.iter().find_map(|span| span.get_first_number());
         let notices = MatchNotices::new(first_number.expect("a table has a trade"));
-        Self { spans, is_format_3: has_row_groups(spans), row_groups, notices, body: Vec::new() }
+        let (row_groups, body) = Default::default();
+        Self { spans, is_format_3: has_row_groups(spans), table_counts, row_groups, notices, body }
     }
 
     /// Replaces `residual` with that of `stream`. Returns whether the stream has any event.
     pub fn write_residual(&mut self, stream: StreamId, residual: &mut Vec<u8>) -> bool {
-        let Self { spans, is_format_3, row_groups, notices, body } = self;
+        let Self { spans, is_format_3, table_counts, row_groups, notices, body } = self;
         residual.clear();
         residual.extend(is_format_3.then_some(0));
         let (mut last_index, mut last_ordinal, mut first_ordinal) = (0, 0, 0);
-        for span in *spans {
-            for event in span.iter_events(stream, 0) {
+        for (span, table_counts) in spans.iter().zip(table_counts) {
+            let mut reader = span.open_stream(stream, 0, false);
+            while let Some(content) = reader.read_event() {
+                let event = match content {
+                    StreamEvent::ReceivedTrade(_) => continue,
+                    StreamEvent::Encoded(position, _) | StreamEvent::Matches(position) => position,
+                    StreamEvent::Group(group) => {
+                        EventPosition { log_index: group.log_index, ordinal: group.ordinals.start }
+                    }
+                };
                 body.clear();
                 if event.log_index != last_index {
                     notices.clear_duplicates();
                 }
-                match event.group.map(|group| (span.parse_group(group), group.is_regular)) {
-                    None if *is_format_3 && notices.write_body(event.bytes, body).is_some() => {}
-                    None => write_bytes(event.bytes, body),
-                    Some((group, is_regular)) => match &group.results {
-                        GroupResults::Trades(acks) => write_group(&group, acks, is_regular, body),
-                        GroupResults::Rows(results) => {
-                            let table_count = row_groups.write_body(&group, results, notices, body);
-                            residual[0] = residual[0].max(table_count);
+                match content {
+                    StreamEvent::Encoded(_, bytes) => write_bytes(bytes, body),
+                    StreamEvent::Group(group) => match &span.parse_group(group) {
+                        recorded @ RecordedGroup { results: GroupResults::Trades(acks), .. } => {
+                            write_group(recorded, acks, group.is_regular, body)
+                        }
+                        recorded @ RecordedGroup {
+                            results: GroupResults::Rows(results), ..
+                        } => {
+                            let counts = &table_counts[group.first_repeat as usize..];
+                            let count =
+                                row_groups.write_body((recorded, results), counts, notices, body);
+                            residual[0] = residual[0].max(count);
                         }
                     },
+                    _ if *is_format_3 => notices.write_body(&reader.numbers, body),
+                    _ => {
+                        let mut notice = Vec::new();
+                        write_match_notice(&reader.numbers, &mut notice);
+                        write_bytes(&notice, body);
+                    }
                 }
                 let ordinal = first_ordinal + event.ordinal;
                 write_varint(event.log_index - last_index, residual);

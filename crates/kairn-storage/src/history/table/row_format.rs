@@ -163,17 +163,18 @@ impl RowEncoder {
     }
 }
 
-pub(super) struct RowDecoder<'a> {
-    pub format: RowFormat<'a>,
+pub(super) struct RowDecoder {
+    /// Without its alphabet.
+    pub format: RowFormat<'static>,
     id_decoder: IdDecoder,
     /// The sum of two widths, by the four bits of their classes: of the first two values, and of the others.
     pair_widths: [[u8; CLASS_COUNT * CLASS_COUNT]; 2],
 }
 
-impl<'a> RowDecoder<'a> {
+impl RowDecoder {
     /// Returns `None` if no encoder has `format`.
-    pub fn new(format: RowFormat<'a>) -> Option<Self> {
-        let RowFormat { widths, id_length_bits, alphabet, .. } = format;
+    pub fn new(format: RowFormat) -> Option<Self> {
+        let RowFormat { widths, min_id_length, id_length_bits, alphabet } = format;
         let is_valid = are_widths_valid(&widths)
             && widths[0].iter().all(|it| u32::from(*it) <= u32::BITS)
             && u32::from(id_length_bits) <= count_bits(MAX_TRADE_ID_BYTES as u64);
@@ -183,6 +184,7 @@ impl<'a> RowDecoder<'a> {
                 widths[index][classes % CLASS_COUNT] + widths[index + 1][classes / CLASS_COUNT]
             })
         });
+        let format = RowFormat { widths, min_id_length, id_length_bits, alphabet: &[] };
         Some(Self { format, id_decoder: IdDecoder::new(alphabet)?, pair_widths })
     }
 

@@ -11,18 +11,13 @@
 //! | three literals | the rows' length; the payload's end and the signature; the outcome |
 //! | for each row | one byte with its [`RowKind`] and its flags, and what that kind needs |
 
-use std::sync::Arc;
-
 use kairn_protocol::{
-    MatchDigest, Outcome, Receipt, RowResult, RowResults, TradeNumber, TradeRow, TradeTerms, decode,
+    MatchDigest, Outcome, Receipt, RowResult, RowResults, TradeNumber, TradeTerms, decode,
 };
 
 use super::match_notice::MatchNotices;
 use crate::{
-    history::{
-        group::RecordedGroup,
-        span::{RowReference, Span},
-    },
+    history::group::RecordedGroup,
     id_codec::IdBuffer,
     packing::{get_offset, read_bytes, write_bytes, write_varint},
     trade_rows::{
@@ -56,52 +51,23 @@ impl RowKind {
     }
 }
 
-pub(super) struct RowGroupWriter<'a> {
-    /// The spans with trades, newest first. Each has its table's distance from the current one, plus 1.
-    window: Vec<(&'a Span, u8)>,
-    /// For each duplicate of the current group that has terms: the span, the ordinal and the table of its trade.
-    references: Vec<Option<(&'a Span, u32, u8)>>,
+#[derive(Default)]
+pub(super) struct RowGroupWriter {
     rows: Vec<u8>,
 }
 
-impl<'a> RowGroupWriter<'a> {
-    /// `tables` are the spans of the current table and of the previous ones, newest first.
-    pub fn new(tables: impl Iterator<Item = &'a [Arc<Span>]>) -> Self {
-        let window = tables.zip(1..).flat_map(|(spans, table_count)| {
-            let spans = spans.iter().rev().filter(|span| span.count_trades() > 0);
-            spans.map(move |span| (&**span, table_count))
-        });
-        Self { window: window.collect(), references: Vec::new(), rows: Vec::new() }
-    }
-
-    /// Finds the trades that the group repeats. They are scattered, so each step loads them all together.
-    fn find_references(&mut self, group: &RecordedGroup, results: &RowResults) {
-        self.references.clear();
-        group.visit_rows(results, |row, _, result| {
-            if let (EncodedRow::Terms(_), RowResult::Duplicate(number)) = (row, result) {
-                let is_earlier = |span: &Span| span.get_first_number() <= Some(number.0);
-                let span = self.window.iter().find(|(span, _)| is_earlier(span));
-                self.references.push(span.and_then(|&(span, table_count)| {
-                    Some((span, span.prefetch_trade(number)?, table_count))
-                }));
-            }
-        });
-        for (span, ordinal, _) in self.references.iter().flatten() {
-            span.get_row(*ordinal).prefetch_bytes();
-        }
-    }
-
+impl RowGroupWriter {
     /// Appends the body of `group`. Returns the number of tables that it refers to, from the current one.
+    /// `table_counts` start with [those](super::repeats) of its repeated rows.
     pub fn write_body(
         &mut self,
-        group: &RecordedGroup,
-        results: &RowResults,
+        (group, results): (&RecordedGroup, &RowResults),
+        mut table_counts: &[u8],
         notices: &mut MatchNotices,
         output: &mut Vec<u8>,
     ) -> u8 {
-        self.find_references(group, results);
         let RecordedGroup { event, id_prefix, encoded_outcome, .. } = *group;
-        let (rows, mut references) = (&mut self.rows, self.references.iter());
+        let rows = &mut self.rows;
         let (mut has_derived_prefix, mut max_table_count, mut last_match) = (false, 0, 0);
         rows.clear();
         notices.clear_duplicates();
@@ -110,11 +76,9 @@ impl<'a> RowGroupWriter<'a> {
             match (row, result) {
                 (EncodedRow::Terms(row), RowResult::Accepted { .. } | RowResult::Duplicate(_)) => {
                     let kind = match result {
-                        RowResult::Duplicate(_) => (references.next().copied().flatten())
-                            .filter(|(span, ordinal, _)| {
-                                is_repeat(group, &row.row, &span.get_row(*ordinal))
-                            })
-                            .map(|(.., table_count)| (RowKind::Repeated, table_count)),
+                        RowResult::Duplicate(_) => (table_counts.split_off_first())
+                            .filter(|table_count| **table_count > 0)
+                            .map(|table_count| (RowKind::Repeated, *table_count)),
                         _ => Some((RowKind::Accepted, 0)),
                     };
                     if let Some((kind, table_count)) = kind.filter(|_| row.is_canonical) {
@@ -152,21 +116,6 @@ impl<'a> RowGroupWriter<'a> {
         output.extend_from_slice(rows);
         max_table_count
     }
-}
-
-/// Returns whether `row` of `group` has exactly the id and the terms of `trade`, from the other side.
-/// The ledger compares only hashes.
-#[inline]
-fn is_repeat(group: &RecordedGroup, row: &TradeRow, trade: &RowReference) -> bool {
-    let first = trade.read_row().row;
-    let mut ids = [[group.id_prefix, row.id_suffix], [trade.id_prefix, first.id_suffix]];
-    ids.sort_unstable_by_key(|[prefix, _]| prefix.len());
-    let [[short_prefix, long_suffix], [long_prefix, short_suffix]] = ids;
-    let suffix = long_prefix.strip_prefix(short_prefix).and_then(|it| long_suffix.strip_prefix(it));
-    suffix == Some(short_suffix)
-        && first.terms.counterparty == group.submitter
-        && first.terms.to_trade(trade.submitter, TradeNumber(0)).to_terms(group.submitter)
-            == row.terms
 }
 
 /// The trades of a reader's member. Each method puts the id in `id`, and returns the member's terms and

@@ -5,7 +5,7 @@ use kairn_protocol::*;
 use rand::{RngExt, seq::IndexedRandom};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Directory, ReceivedTrades, ResidualWriter, TableReader, pack_trades};
+use super::{Directory, EarlierTables, ResidualWriter, TableReader, pack_trades};
 use crate::{
     History, HistoryOptions, HistoryPage,
     history::span::Span,
@@ -15,11 +15,18 @@ use crate::{
 fn encode_events(events: &EntryEvents, has_implicit_trades: bool) -> EventBuffer {
     let mut buffer =
         if has_implicit_trades { EventBuffer::with_implicit_trades() } else { Default::default() };
+    let mut matches = Vec::new();
     for (stream, event) in events {
-        if !(has_implicit_trades
-            && matches!(event, Event::TradeReceived { .. } | Event::CounterpartySubmitted(_)))
-        {
-            buffer.push(*stream, event);
+        match event {
+            Event::TradeReceived { .. } | Event::CounterpartySubmitted(_)
+                if has_implicit_trades => {}
+            Event::MatchChanged { trades, is_matched: true } if !trades.is_empty() => {
+                let party = MemberId(stream.0 as u16 - 1);
+                matches.extend(trades.iter().rev().map(|number| (party, *number)));
+                buffer.push_matches(&mut matches);
+                matches.clear();
+            }
+            _ => buffer.push(*stream, event),
         }
     }
     buffer
@@ -212,10 +219,9 @@ fn check_malformed_tables(mut generator: Generator) {
         let reader = TableReader::new(&directory, stream)?;
         let tiles: Vec<_> =
             reader.iter_byte_ranges().flat_map(|range| &tiles[range]).copied().collect();
-        let reader = reader.load_tiles(&tiles)?;
+        let reader = reader.load_tiles(tiles)?;
         let (_, events) = reader.split_residual(&residual)?;
-        let received = ReceivedTrades::from([(0, reader.decode_received_trades()?)]);
-        reader.extend_page(events, &received, &mut HistoryPage::default(), usize::MAX)
+        reader.extend_page(events, &EarlierTables::new(), &mut HistoryPage::default(), usize::MAX)
     };
     assert_eq!(read_stream(intact.clone()), Some(true));
     let (rng, mut error_count) = (&mut generator.rng, 0);
