@@ -36,6 +36,9 @@ use crate::{
     stored_format,
 };
 
+/// A member that lags by a few seconds then reads from memory, which costs a seventh of reading a chunk.
+const UNREAD_CACHE_BYTES_PER_CORE: usize = 128 << 20;
+
 /// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
 pub struct ReplicaSetup {
     /// Its `network_file`, `key_file` and `listen_address` are not read.
@@ -151,6 +154,7 @@ pub(crate) async fn run_replica_with_console(
         archive_directory: config.archive_directory.clone(),
         archive_owner: format!("replica {id} of network {network_id}"),
         quarantine_directories: quarantine.list_history_directories()?,
+        unread_cache_bytes: core_count * UNREAD_CACHE_BYTES_PER_CORE,
         ..HistoryOptions::default()
     };
     let history_directory = config.data_directory.join("history");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kairn_protocol::{BatchId, HistoryInventory, LogIndex, StreamId};
 
 use rangemap::RangeSet;
+use tokio::time::Instant;
 
 use super::{Candidate, Chunk, ChunkImport, HistoryPage, Shared, Tier, Verdict, VerifiedImport};
 use crate::Result;
@@ -31,6 +32,17 @@ impl HistoryHandle {
 
     /// Like [`Self::read`], but it does not block: it returns `None` if it needs the disk.
     pub fn read_recent(
+        &self,
+        stream: StreamId,
+        after_index: LogIndex,
+        max_bytes: usize,
+    ) -> Option<HistoryPage> {
+        let page = self.read_spans(stream, after_index, max_bytes)?;
+        self.0.cursors.lock().insert(stream, (page.through_index, Instant::now()));
+        Some(page)
+    }
+
+    fn read_spans(
         &self,
         stream: StreamId,
         after_index: LogIndex,

@@ -24,7 +24,7 @@ mod span;
 mod table;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -40,10 +40,11 @@ use group::RecordedGroup;
 pub use handle::HistoryHandle;
 pub use import::{ChunkImport, VerifiedImport};
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, EventBuffer, LogIndex};
+use kairn_protocol::{BatchId, EventBuffer, LogIndex, StreamId};
 pub use page::HistoryPage;
 use parking_lot::{Mutex, RwLock};
 use span::{Span, SpanCapacity};
+use tokio::time::Instant;
 
 use crate::{
     Result, StorageError, background::BackgroundWorker, error::FailureLatch, files::ImmutableFile,
@@ -51,6 +52,10 @@ use crate::{
 
 /// Bounds the memory of nearly empty spans, which `cache_bytes` does not.
 const MAX_CACHED_SPANS: usize = 64;
+/// The bound while a reader has not reached the oldest span.
+const MAX_UNREAD_SPANS: usize = 1024;
+/// A stream that has not been read for this long keeps no span in memory.
+const READER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Older spans leave the page cache. It then reuses their pages, instead of taking fresh ones, which
 /// are slow on a virtual machine, or those of the trade-id index, which `Admission` reads.
 const MAX_PAGE_CACHED_SPANS: usize = 48;
@@ -68,6 +73,8 @@ pub struct HistoryOptions {
     pub spill_bytes: usize,
     /// The size of the frozen spans in memory, besides the largest. If all of them are unwritten, appends block.
     pub cache_bytes: usize,
+    /// The size up to which written spans stay in memory while a stream's reader has not reached them.
+    pub unread_cache_bytes: usize,
     /// Where [`HistoryHandle::archive_chunks`] moves chunks. No two nodes may share one.
     pub archive_directory: Option<PathBuf>,
     /// The name of this node, with which it marks the archive as its own.
@@ -83,6 +90,7 @@ impl Default for HistoryOptions {
         Self {
             spill_bytes: 8 << 20,
             cache_bytes: 64 << 20,
+            unread_cache_bytes: 0,
             archive_directory: None,
             archive_owner: String::new(),
             archive_timeout: Duration::from_secs(10),
@@ -143,12 +151,19 @@ impl Tail {
         unwritten.take(last_position.map_or(0, |position| position + 1)).cloned().collect()
     }
 
-    /// Returns the evicted spans, so that the caller frees them without holding the lock.
-    fn evict_spans(&mut self, cache_bytes: usize) -> Vec<Arc<Span>> {
+    /// Returns the evicted spans, so that the caller frees them without holding the lock. `cursors` are
+    /// those of the active readers.
+    fn evict_spans(&mut self, options: &HistoryOptions, cursors: &[LogIndex]) -> Vec<Arc<Span>> {
         let mut evicted = Vec::new();
-        while self.written_count > 0
-            && (self.frozen.len() > MAX_CACHED_SPANS || self.count_frozen_bytes(0) > cache_bytes)
-        {
+        while self.written_count > 0 {
+            let indexes = self.frozen[0].after_index..self.frozen[0].through_index;
+            let (max_count, max_bytes) = match cursors.iter().any(|it| indexes.contains(it)) {
+                true => (MAX_UNREAD_SPANS, options.cache_bytes.max(options.unread_cache_bytes)),
+                false => (MAX_CACHED_SPANS, options.cache_bytes),
+            };
+            if self.frozen.len() <= max_count && self.count_frozen_bytes(0) <= max_bytes {
+                break;
+            }
             evicted.extend(self.frozen.pop_front());
             self.written_count -= 1;
         }
@@ -181,9 +196,17 @@ struct Shared {
     output: Mutex<Output>,
     /// Never held during I/O.
     tail: RwLock<Tail>,
+    /// Where the last read of each stream from memory ended, and when.
+    cursors: Mutex<BTreeMap<StreamId, (LogIndex, Instant)>>,
 }
 
 impl Shared {
+    fn list_active_cursors(&self) -> Vec<LogIndex> {
+        let (mut cursors, now) = (self.cursors.lock(), Instant::now());
+        cursors.retain(|_, (_, read_time)| now < *read_time + READER_TIMEOUT);
+        cursors.values().map(|(cursor, _)| *cursor).collect()
+    }
+
     /// Returns false if there is no span to write.
     fn write_next_spans(&self) -> Result<bool> {
         let mut output = self.output.lock();
@@ -195,10 +218,11 @@ impl Shared {
         }
         let span_count = spans.len();
         let unsealed_chunk = self.failure.run(|| self.write_spans(&mut output, spans))?;
+        let cursors = self.list_active_cursors();
         let mut tail = self.tail.write();
         tail.written_count += span_count;
         let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
-        let evicted = tail.evict_spans(self.options.cache_bytes);
+        let evicted = tail.evict_spans(&self.options, &cursors);
         drop((tail, previous_chunk, evicted));
         Ok(true)
     }
@@ -255,8 +279,8 @@ impl History {
         log_index: LogIndex,
     ) -> Result<Self> {
         let catalog = Catalog::open(environment, directory, &options, batch_id)?;
-        let (failure, output, tail) = Default::default();
-        let shared = Arc::new(Shared { options, catalog, failure, output, tail });
+        let (failure, output, tail, cursors) = Default::default();
+        let shared = Arc::new(Shared { options, catalog, failure, output, tail, cursors });
         let worker =
             BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_spans);
         let mut history = Self { shared, worker };

@@ -1,4 +1,4 @@
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use kairn_platform::{Environment, FileSystem};
 use kairn_protocol::{BatchId, EventBuffer, EventFrame, LogIndex, StreamId, encode_into};
@@ -120,6 +120,30 @@ pub fn create_history(environment: &Environment, batch_count: u64) -> History {
     append_through(&mut history, batch_count * ENTRIES_PER_BATCH).unwrap();
     history.get_handle().sync().unwrap();
     history
+}
+
+#[tokio::test(start_paused = true)]
+async fn spans_stay_in_memory_for_a_lagging_reader_up_to_a_size_and_a_timeout() {
+    // Returns whether a reader that has paused for `delay` at log index 1 continues from memory.
+    let is_cached = async |unread_cache_bytes, delay| {
+        let (spill_bytes, cache_bytes) = (200, 400);
+        let options =
+            HistoryOptions { spill_bytes, cache_bytes, unread_cache_bytes, ..Default::default() };
+        let environment = create_environment(0).1;
+        let mut history =
+            History::open(&environment, Path::new("/history"), options, BatchId(0), 0).unwrap();
+        let handle = history.get_handle();
+        append_through(&mut history, 1).unwrap();
+        let cursor = handle.read_recent(STREAMS[1], 0, usize::MAX).unwrap().through_index;
+        tokio::time::advance(delay).await;
+        append_through(&mut history, 10 * ENTRIES_PER_BATCH).unwrap();
+        handle.sync().unwrap();
+        let is_cached = handle.read_recent(STREAMS[1], cursor, usize::MAX).is_some();
+        check_streams(&handle, cursor, 300).map(|()| is_cached).unwrap()
+    };
+    assert!(is_cached(1 << 20, Duration::from_secs(1)).await);
+    assert!(!is_cached(1 << 20, Duration::from_secs(6)).await);
+    assert!(!is_cached(2000, Duration::from_secs(1)).await);
 }
 
 #[tokio::test]
