@@ -24,9 +24,11 @@ use crate::{
 };
 
 /// A copy is made after this many batches or this much of the stream, whichever comes first. That is
-/// the most that a node with an empty disk reads, unless the books are larger.
+/// the most that a node with an empty disk reads, unless the books are large.
 const COPY_INTERVAL_BATCHES: u64 = 30;
 const COPY_INTERVAL_BYTES: u64 = 16 << 20;
+/// Large books wait for this many times their size, because a copy takes the replicas' disks from the log.
+const MIN_STREAM_RATIO: u64 = 16;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
 fn compute_digest(client: &Client, version: u32, encoded_checkpoint: &[u8]) -> Digest {
@@ -48,8 +50,8 @@ pub(crate) struct CheckpointUploader {
 }
 
 impl CheckpointUploader {
-    /// Takes a checkpoint that was just stored, `stream_bytes` after the previous one.
-    pub fn offer_checkpoint(&self, checkpoint: Checkpoint, stream_bytes: u64) {
+    /// Takes a checkpoint that was just stored in `stored_bytes`, `stream_bytes` after the previous one.
+    pub fn offer_checkpoint(&self, checkpoint: Checkpoint, stored_bytes: u64, stream_bytes: u64) {
         let state = &mut *self.state.lock();
         // The member's id spreads the members' copies over the interval.
         let offset = checkpoint.member.to_index() as u64;
@@ -58,7 +60,7 @@ impl CheckpointUploader {
         state.stream_bytes += stream_bytes;
         if last_batch
             .is_some_and(|last| get_interval(last) < get_interval(checkpoint.settled_batch))
-            || state.stream_bytes >= COPY_INTERVAL_BYTES
+            || state.stream_bytes >= COPY_INTERVAL_BYTES.max(MIN_STREAM_RATIO * stored_bytes)
         {
             (state.checkpoint, state.stream_bytes) = (Some(checkpoint), 0);
             self.upload_due.notify_one();

@@ -95,7 +95,11 @@ impl ArchiveWriter {
                 let write =
                     context.disk.run(|disk| Ok((disk.write_checkpoint(&checkpoint)?, checkpoint)));
                 (checkpoint_bytes, checkpoint) = write.await?;
-                self.uploader.offer_checkpoint(checkpoint, std::mem::take(&mut unsaved_bytes));
+                self.uploader.offer_checkpoint(
+                    checkpoint,
+                    checkpoint_bytes,
+                    std::mem::take(&mut unsaved_bytes),
+                );
             }
         }
     }

@@ -86,11 +86,16 @@ impl Checkpoints for SettlementService {
             if let Some(max_bytes) = max_bytes.filter(|max_bytes| end_offset > *max_bytes) {
                 return Err(to_invalid_argument(format!("it exceeds {max_bytes} bytes")));
             }
-            let write = move |_: &Node| file.write_all_at(&bytes, offset as u64);
+            // Otherwise the rename sends the whole file to the disk at once, ahead of the log's syncs.
+            let write = move |_: &Node| {
+                file.write_all_at(&bytes, offset as u64)?;
+                file.start_writeback()
+            };
             access.run_read(write).await.map_err(to_unavailable)?;
             (offset, is_complete) = (end_offset, is_last);
         }
         let rename = move |node: &Node| {
+            file.evict_prefix(offset as u64);
             node.environment.file_system.rename_file(&path.with_extension("tmp"), &path)
         };
         access.check_key()?;
