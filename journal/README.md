@@ -57,6 +57,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [Log, history and snapshot files](storage.md)
 - [Stored format 3](storage-format-3.md)
+- [What storage costs a `market` trade](storage-cost.md)
 - [Ten days of history](history.md)
 - [Writing a trade once](history-layout.md)
 - [History as durable as the log](history-repair.md)
