@@ -8,6 +8,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The design of rules 6](rules-6.md)
 - [The business day](business-day.md)
 - [The close of rules 6](close.md)
+- [The path from the close of a batch to its finality](close-path.md)
 - [Resolving gridlock](gridlock.md)
 - [Matching, conflicts and shared trade ids](matching.md)
 - [What a batch costs the ledger under rules 6](rules-6-cost.md)

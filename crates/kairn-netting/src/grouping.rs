@@ -37,6 +37,11 @@ impl<T: Copy> Grouped<T> {
         Self { offsets, values }
     }
 
+    /// `offsets` has the start of each key's values, and then the number of `values`.
+    pub fn from_offsets(offsets: Vec<u32>, values: Vec<T>) -> Self {
+        Self { offsets, values }
+    }
+
     /// Returns the values of both, with those of `self` first within each key.
     pub fn merge(&self, newer: &Self) -> Self {
         let key_count = self.offsets.len().max(newer.offsets.len()) - 1;
@@ -58,21 +63,12 @@ impl<T: Copy> Grouped<T> {
         }
     }
 
-    #[inline]
-    pub fn get_mut(&mut self, key: usize) -> &mut [T] {
-        &mut self.values[self.offsets[key] as usize..self.offsets[key + 1] as usize]
-    }
-
     /// Returns the number of values whose key is less than `key`.
     pub fn count_before(&self, key: usize) -> usize {
         self.offsets.get(key).map_or(self.count_values(), |offset| *offset as usize)
     }
 
     /// Returns all values, in ascending order of key.
-    pub fn values(&self) -> &[T] {
-        &self.values
-    }
-
     pub fn into_values(self) -> Vec<T> {
         self.values
     }

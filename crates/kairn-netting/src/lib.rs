@@ -9,6 +9,7 @@ pub mod legacy;
 mod pairs;
 mod parallelism;
 mod prefetch;
+mod ranked_set;
 
 pub use cover::Cover;
 pub use parallelism::Parallelism;

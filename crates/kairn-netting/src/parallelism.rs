@@ -1,5 +1,7 @@
 //! The choice between the calling thread and rayon. It never changes a result.
 
+use std::{cmp::Reverse, sync::Mutex};
+
 use rayon::prelude::*;
 
 /// Below this many trades, waking other threads costs more than it saves.
@@ -45,6 +47,32 @@ impl Parallelism {
         }
     }
 
+    /// Like [`Self::map`], for items of very uneven cost. `get_size` estimates that cost from an item's index.
+    ///
+    /// The largest items start first. Work stealing alone may start one last, and then waits for it.
+    pub fn map_largest_first<T: Send, R: Send>(
+        self,
+        items: impl IntoIterator<Item = T>,
+        get_size: impl Fn(usize) -> usize,
+        function: impl Fn(T) -> R + Send + Sync,
+    ) -> Vec<R> {
+        if self == Self::Sequential {
+            return self.map(items, function);
+        }
+        let mut jobs = Vec::from_iter(items.into_iter().enumerate());
+        let mut results = Vec::from_iter(jobs.iter().map(|_| None));
+        jobs.sort_by_cached_key(|(index, _)| Reverse(get_size(*index)));
+        let queue = Mutex::new(jobs.into_iter());
+        let take_job = || queue.lock().expect("no job runs under the lock").next();
+        let thread_results = self.map(0..self.get_thread_count(), |_| {
+            Vec::from_iter(std::iter::from_fn(take_job).map(|(index, it)| (index, function(it))))
+        });
+        for (index, result) in thread_results.into_iter().flatten() {
+            results[index] = Some(result);
+        }
+        results.into_iter().flatten().collect()
+    }
+
     /// Sorts `items`, on several threads only if there are very many. Equal items must be identical.
     pub fn sort_items<T: Send + Ord>(self, items: &mut [T]) {
         // The sort of the standard library is about twice as fast on each thread as that of rayon.
@@ -58,7 +86,7 @@ impl Parallelism {
     }
 
     /// Calls both functions, and returns their results.
-    pub(crate) fn join<A: Send, B: Send>(
+    pub fn join<A: Send, B: Send>(
         self,
         first: impl FnOnce() -> A + Send,
         second: impl FnOnce() -> B + Send,

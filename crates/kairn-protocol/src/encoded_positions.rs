@@ -1,6 +1,10 @@
 //! A funding call whose positions are encoded once, for both its event and its digest.
 
-use crate::{FundingCall, Position, encode_into, funding_call::CARRIED_MARKER};
+use crate::{
+    FundingCall, Position, encode_into,
+    funding_call::CARRIED_MARKER,
+    varint_rows::{convert_to_zigzag, encode_rows},
+};
 
 /// The index of [`crate::Event::FundingCalled`] among the variants.
 const FUNDING_CALLED_TAG: u8 = 5;
@@ -12,7 +16,12 @@ pub struct EncodedPositions(pub(crate) Vec<u8>);
 impl EncodedPositions {
     pub fn new(positions: &[Position]) -> Self {
         let mut buffer = Vec::with_capacity(8 * positions.len() + 16);
-        encode_into(positions, &mut buffer);
+        if positions.iter().all(|position| i64::try_from(position.net).is_ok()) {
+            let get_fields = |it: &Position| [it.asset.0.into(), convert_to_zigzag(it.net as i64)];
+            encode_rows(positions, get_fields, &mut buffer);
+        } else {
+            encode_into(positions, &mut buffer);
+        }
         Self(buffer)
     }
 }
@@ -24,12 +33,14 @@ impl FundingCall<EncodedPositions> {
         if self.carried.is_some() {
             encode_into(&CARRIED_MARKER, buffer);
         }
-        encode_into(&(self.batch_id, self.close_time_ms, &self.retried), buffer);
+        encode_into(&(self.batch_id, self.close_time_ms), buffer);
+        self.retried.append_encoding(buffer);
         buffer.extend_from_slice(&self.positions.0);
         let cash = (self.worst_case_cash, self.cash_headroom, self.standing_cash_headroom);
         encode_into(&cash, buffer);
-        if self.carried.is_some() {
-            encode_into(&self.carried, buffer);
+        if let Some(carried) = &self.carried {
+            encode_into(&Some(()), buffer);
+            carried.append_encoding(buffer);
         }
     }
 }
@@ -64,6 +75,13 @@ mod tests {
                 carried: Some(CarriedTrades { withdrawn: build_numbers(), ..Default::default() }),
             }
         }
+        let (member, small) = (MemberId(3), &positions[..6 * 62]);
+        assert_eq!(EncodedPositions::new(small).0, encode(small));
+        let call = build_call(small.to_vec());
+        let digest = EncodedPositions::new(small).compute_digest(call.batch_id, member);
+        let lists = (digest, &call.retried, call.carried.as_ref().unwrap());
+        assert_eq!(call.compute_digest(member), Digest::hash_value("kairn carried trades", &lists));
+
         let mut bytes = Vec::new();
         build_call(EncodedPositions::new(&positions)).encode_event(&mut bytes);
         let event = Event::FundingCalled(Box::new(build_call(positions)));

@@ -54,6 +54,14 @@ pub struct CarriedTrades {
     pub totals: CarriedTotals,
 }
 
+impl CarriedTrades {
+    pub(crate) fn append_encoding(&self, buffer: &mut Vec<u8>) {
+        let Self { withdrawn, totals } = self;
+        withdrawn.append_encoding(buffer);
+        crate::encode_into(totals, buffer);
+    }
+}
+
 /// A summary of a member's carried trades, which it compares with its own net of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CarriedTotals {
@@ -95,7 +103,10 @@ impl<P> FundingCall<P> {
     /// Returns the call's digest, given [`EncodedPositions::compute_digest`] of its positions.
     pub fn extend_digest(&self, positions_digest: Digest) -> Digest {
         self.carried.as_ref().map_or(positions_digest, |carried| {
-            Digest::hash_value("kairn carried trades", &(positions_digest, &self.retried, carried))
+            let mut bytes = encode(&positions_digest);
+            self.retried.append_encoding(&mut bytes);
+            carried.append_encoding(&mut bytes);
+            Digest::hash_parts("kairn carried trades", &[&bytes])
         })
     }
 }

@@ -39,6 +39,7 @@ mod tagged;
 mod timings;
 mod trade;
 mod trade_number_set;
+mod varint_rows;
 
 pub use batch_verification::verify_signatures;
 pub use block_hasher::BlockHasher;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AssetAmount, AssetId, BatchId, Certificate, DecodeError, Digest, MemberId, MerkleProof,
-    TradeNumber, TradeNumberSet, decode,
+    TradeNumber, TradeNumberSet, decode, encode_into,
+    varint_rows::{convert_to_zigzag, encode_rows},
 };
 
 /// One bilateral transfer, as one of its two members sees it.
@@ -123,6 +124,47 @@ pub struct Statement {
     pub extension: StatementExtension,
 }
 
+impl Statement {
+    /// Returns the bytes of [`crate::encode`], in about a third of its time.
+    pub fn encode_bytes(&self) -> Vec<u8> {
+        let Self {
+            batch_id,
+            member,
+            call_digest,
+            retried,
+            transfers,
+            balances,
+            standing_draws,
+            rolled,
+            cancelled,
+            shortfalls,
+            movements_digest,
+            salt,
+            extension,
+        } = self;
+        let number_count = retried.len() + rolled.iter().map(|it| it.1.len()).sum::<usize>();
+        let mut bytes =
+            Vec::with_capacity(8 * (transfers.len() + balances.len()) + 2 * number_count + 256);
+        encode_into(&(batch_id, member, call_digest), &mut bytes);
+        retried.append_encoding(&mut bytes);
+        let get_fields = |it: &StatementTransfer| {
+            [it.asset.0.into(), it.counterparty.0.into(), convert_to_zigzag(it.amount)]
+        };
+        encode_rows(transfers, get_fields, &mut bytes);
+        encode_rows(balances, |it| [it.asset.0.into(), it.amount], &mut bytes);
+        encode_into(&(standing_draws, rolled.len()), &mut bytes);
+        for (reason, numbers) in rolled {
+            encode_into(reason, &mut bytes);
+            numbers.append_encoding(&mut bytes);
+        }
+        encode_into(&(cancelled, shortfalls, movements_digest, salt), &mut bytes);
+        if !extension.is_empty() {
+            encode_into(extension, &mut bytes);
+        }
+        bytes
+    }
+}
+
 /// The fields that rules 4 added. The encoding omits them if all are empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementExtension {
@@ -215,5 +257,41 @@ impl CertifiedStatement {
             }
         }
         Err(StatementError::NotCertified(result.batch_id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn statement_has_the_bytes_of_postcard() {
+        let numbers = TradeNumberSet::from_iter((0..64).map(|shift| TradeNumber(1 << shift)));
+        let amounts = (0..63)
+            .map(|shift| AssetAmount { asset: AssetId(1 << (shift / 2)), amount: 1 << shift });
+        let transfers = amounts.clone().zip(0..).map(|(it, index)| StatementTransfer {
+            asset: it.asset,
+            counterparty: MemberId(30 * index),
+            amount: it.amount as i64 * if index % 2 == 0 { 1 } else { -1 },
+        });
+        let mut statement = Statement {
+            batch_id: BatchId(300),
+            member: MemberId(200),
+            call_digest: Digest([1; 32]),
+            retried: numbers.clone(),
+            transfers: transfers.collect(),
+            balances: amounts.clone().collect(),
+            standing_draws: amounts.take(3).collect(),
+            rolled: RollReason::ALL.map(|reason| (reason, numbers.clone())).into(),
+            cancelled: numbers,
+            shortfalls: vec![(AssetId(5), u128::MAX)],
+            movements_digest: Digest([2; 32]),
+            salt: Digest([3; 32]),
+            extension: StatementExtension::default(),
+        };
+        assert_eq!(statement.encode_bytes(), encode(&statement));
+        statement.extension.trades_digest = Some(Digest([4; 32]));
+        assert_eq!(statement.encode_bytes(), encode(&statement));
     }
 }

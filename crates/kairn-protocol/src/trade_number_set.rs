@@ -38,6 +38,13 @@ impl TradeNumberSet {
         })
     }
 
+    /// Appends the set's encoding, which has its stored bytes.
+    pub(crate) fn append_encoding(&self, buffer: &mut Vec<u8>) {
+        encode_into(&self.differences.count, buffer);
+        buffer.extend_from_slice(&self.differences.bytes);
+        encode_into(&self.last, buffer);
+    }
+
     pub fn contains(&self, number: TradeNumber) -> bool {
         self.iter().find(|candidate| *candidate >= number) == Some(number)
     }

@@ -40,9 +40,9 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let repair_count: u32 = repair_count.unwrap_or(0);
     let console = config.console.as_ref().map(|it| Console::start(it, repair_count)).transpose()?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    // Netting leaves half of the cores to acknowledgements, whose limit is the tighter one.
+    // Netting uses every core, and its low priority lets acknowledgements go first.
     rayon::ThreadPoolBuilder::new()
-        .num_threads(core_count.div_ceil(2).min(16))
+        .num_threads(core_count.min(16))
         .thread_name(|index| format!("netting-{index}"))
         .start_handler(|_| LowPriority::Netting.apply_to_thread())
         .build_global()?;

@@ -20,6 +20,11 @@ impl<T: Copy> ByMember<T> {
         )
     }
 
+    /// `offsets` has the start of each member's values, and then the number of `values`.
+    pub(super) fn from_offsets(offsets: Vec<u32>, values: Vec<T>) -> Self {
+        Self(Some(Grouped::from_offsets(offsets, values)))
+    }
+
     #[inline]
     pub fn get(&self, member: MemberId) -> &[T] {
         self.0.as_ref().map_or(&[], |grouped| grouped.get(member.to_index()))

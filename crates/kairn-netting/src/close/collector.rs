@@ -125,6 +125,14 @@ impl Collector {
         self.shards.iter().map(|shard| shard.records.len()).sum()
     }
 
+    pub(super) fn get_edges(&self) -> &CashEdges {
+        &self.edges
+    }
+
+    pub(super) fn get_records(&self, shard: usize) -> &[Record] {
+        &self.shards[shard].records
+    }
+
     /// Adding these trades to an empty collector restores this one, with the same order.
     pub fn iter_trades(&self) -> impl Iterator<Item = EligibleTrade> {
         let shards = self.shards.iter().enumerate();
@@ -150,7 +158,7 @@ impl Collector {
         let bound = self.edges.member_bound();
         assert!(bound <= member_count, "member {} is not below {member_count}", bound - 1);
         let parallelism = parallelism.limit_to(self.count_trades());
-        let records = self.shards.into_iter().map(|shard| shard.records);
+        let records = self.shards.into_iter().map(|shard| shard.records).collect();
         FrozenBatch::new(batch_id, member_count, records, self.edges, parallelism)
     }
 }

@@ -78,11 +78,12 @@ pub fn adopt_decision(
         return Err(InvalidDecision::Batch(batch.batch_id()));
     }
     let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
-    let shards = parallelism.map(decision.shards.iter().enumerate(), |(index, decision)| {
-        let (mut shard, _) = ShardState::new(index, batch, backlog, cover);
-        shard.follow_decision(decision).ok_or(InvalidDecision::Trades(index))?;
-        Ok(shard)
-    });
+    let shards =
+        batch.map_shards(parallelism, decision.shards.iter().enumerate(), |(index, decision)| {
+            let (mut shard, _) = ShardState::new(index, batch, backlog, cover);
+            shard.follow_decision(decision).ok_or(InvalidDecision::Trades(index))?;
+            Ok(shard)
+        });
     let shards = shards.into_iter().collect::<Result<_, _>>()?;
     build_close((batch, backlog, cover), shards, decision, None, parallelism)
 }

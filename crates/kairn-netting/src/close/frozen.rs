@@ -4,20 +4,29 @@ use std::{ops::Range, sync::OnceLock};
 
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use kairn_protocol::{AssetId, BatchId, MemberId, Position, Trade, TradeNumber};
+use kairn_protocol::{AssetId, BatchId, MemberId, Trade, TradeNumber, prefetch_line};
 
 use super::{
-    Blocker, ByMember, EligibleTrade, TradeCopy,
+    Blocker, EligibleTrade, SHARD_COUNT, TradeCopy,
     edges::CashEdges,
-    record::{Record, convert_to_age, get_book, get_instrument, get_order, get_shard},
+    record::{Record, convert_to_age, count_books, get_book, get_instrument, get_order, get_shard},
 };
-use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};
+use crate::{
+    Cover, Parallelism,
+    cover::get_capped_cover,
+    grouping::{Grouped, convert_counts_to_starts},
+    pairs::{count_pairs, get_pair_index},
+    ranked_set::RankedSet,
+};
+
+/// Placing a record prefetches the place of the one this many ahead.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// No capped cover has this value.
 pub(super) const UNKNOWN_COVER: u64 = u64::MAX;
 
 /// A trade with the slots of its two securities positions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Item {
     pub number: TradeNumber,
     pub quantity: u64,
@@ -40,6 +49,34 @@ impl Item {
     #[inline]
     pub fn order(&self) -> u128 {
         get_order(self.age, self.number)
+    }
+}
+
+/// What an [`Item`] lacks of its record. It stands in for the seller's slot while the items are sorted, so
+/// that no record is read out of order. From the lowest bit: the submitter, the old blocker and the book.
+#[derive(Clone, Copy)]
+struct ItemExtras(u32);
+
+impl ItemExtras {
+    #[inline]
+    fn new(record: &Record, blocker: Option<Blocker>) -> Self {
+        let blocker = blocker.map_or(0, |blocker| blocker as u32 + 1);
+        Self((record.book() as u32) << 3 | blocker << 1 | u32::from(record.is_submitted_by_buyer()))
+    }
+
+    #[inline]
+    fn is_submitted_by_buyer(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    #[inline]
+    fn get_blocker(self) -> Option<Blocker> {
+        [None, Some(Blocker::Cash), Some(Blocker::Securities), None][(self.0 >> 1) as usize % 4]
+    }
+
+    #[inline]
+    fn get_book(self) -> usize {
+        (self.0 >> 3) as usize
     }
 }
 
@@ -83,7 +120,7 @@ pub(super) struct FrozenShard {
     sale_starts: Vec<u32>,
     /// By book: its first slot. One more entry ends the last book.
     slot_starts: Vec<u32>,
-    /// The funding calls need neither index, so their first use builds them.
+    /// Not every close needs these indexes, so their first use builds them.
     purchases_by_slot: OnceLock<Grouped<u32>>,
     purchases_by_member: OnceLock<Grouped<u32>>,
     member_count: usize,
@@ -92,89 +129,70 @@ pub(super) struct FrozenShard {
 impl FrozenShard {
     /// `blockers` are those of the first records, which were moved from the backlog.
     fn new(records: &[Record], blockers: &[Blocker], max_age: u32, member_count: usize) -> Self {
-        let book_count = records.iter().map(|record| record.book() + 1).max().unwrap_or(0);
-        let sellers = records.iter().map(|record| record.seller().to_index());
-        let by_seller = Grouped::new(member_count, sellers.zip(0u32..));
-        let books = by_seller.values().iter().map(|it| (records[*it as usize].book(), *it));
-        let mut by_book = Grouped::new(book_count, books);
-        let mut submitted_by_buyer = FixedBitSet::with_capacity(records.len());
+        let book_count = count_books(records);
+        let get_key = |book: usize, member: MemberId| book * member_count + member.to_index();
+        let get_keys =
+            |it: &Record| [get_key(it.book(), it.seller()), get_key(it.book(), it.buyer())];
+        let slots = RankedSet::new(book_count * member_count, records.iter().flat_map(get_keys));
+        let get_seller_slot = |it: &Record| slots.get_rank(get_keys(it)[0]) as usize;
+        let slot_count = slots.count_keys();
 
-        let (mut items, mut keys) = (Vec::with_capacity(records.len()), Vec::new());
-        let mut slot_starts = vec![0];
-        let mut party_bits = vec![0u64; member_count.div_ceil(64)];
-        let mut slots = vec![0; member_count];
-        for book in 0..book_count {
-            let get_seller = |index: &u32| records[*index as usize].seller();
-            for sales in by_book
-                .get_mut(book)
-                .chunk_by_mut(|left, right| get_seller(left) == get_seller(right))
-            {
-                // The sales are mostly in order already, which a stable sort detects.
-                sales.sort_by_key(|index| {
-                    let record = &records[*index as usize];
-                    get_order(record.age().min(max_age), record.number)
-                });
+        // `sale_starts[slot + 1]` is the write cursor of `slot`, and so ends as the start of the next.
+        let mut sale_starts = vec![0; slot_count + 1];
+        records.iter().for_each(|record| sale_starts[get_seller_slot(record) + 1] += 1);
+        convert_counts_to_starts(&mut sale_starts, 0);
+        let mut items = vec![Item::default(); records.len()];
+        for (index, record) in records.iter().enumerate() {
+            if let Some(later) = records.get(index + PREFETCH_DISTANCE) {
+                let later_index = sale_starts[get_seller_slot(later) + 1] as usize;
+                prefetch_line(&items, later_index * size_of::<Item>());
             }
-            let book_records = by_book.get(book).iter().map(|index| &records[*index as usize]);
-            for party in book_records.clone().flat_map(|it| [it.buyer(), it.seller()]) {
-                party_bits[party.to_index() / 64] |= 1 << (party.0 % 64);
-            }
-            for (word_index, word) in party_bits.iter_mut().enumerate() {
-                while *word != 0 {
-                    let member = word_index * 64 + word.trailing_zeros() as usize;
-                    *word &= *word - 1;
-                    slots[member] = keys.len() as u32;
-                    keys.push(SlotKey::new(book, MemberId(member as u16)));
-                }
-            }
-            slot_starts.push(keys.len() as u32);
-            items.extend(book_records.map(|it| {
-                let item =
-                    Item::new(it, slots[it.seller().to_index()], slots[it.buyer().to_index()]);
-                Item { age: item.age.min(max_age), ..item }
-            }));
+            let extras = ItemExtras::new(record, blockers.get(index).copied());
+            let item = Item::new(record, extras.0, slots.get_rank(get_keys(record)[1]));
+            let cursor = &mut sale_starts[get_seller_slot(record) + 1];
+            items[*cursor as usize] = Item { age: item.age.min(max_age), ..item };
+            *cursor += 1;
         }
-        for (word, indexes) in submitted_by_buyer
-            .as_mut_slice()
-            .iter_mut()
-            .zip(by_book.values().chunks(usize::BITS as usize))
-        {
-            let bits = indexes.iter().map(|index| records[*index as usize].is_submitted_by_buyer());
-            *word = bits.rfold(0, |word, bit| (word << 1) | usize::from(bit));
+        for bounds in sale_starts.windows(2).filter(|bounds| bounds[1] - bounds[0] > 1) {
+            items[bounds[0] as usize..bounds[1] as usize].sort_unstable_by_key(Item::order);
         }
 
-        let (mut nets, mut gross_sales) = (vec![0; keys.len()], vec![0u64; keys.len()]);
-        let mut sale_starts = vec![0; keys.len() + 1];
-        for item in &items {
-            let slot = item.seller_slot as usize;
-            nets[item.buyer_slot as usize] += i128::from(item.quantity);
-            nets[slot] -= i128::from(item.quantity);
-            gross_sales[slot] = gross_sales[slot].saturating_add(item.quantity);
-            sale_starts[slot] += 1;
-        }
-        crate::grouping::convert_counts_to_starts(&mut sale_starts, 0);
-        let indexed = items.iter().zip(0u32..);
-        Self {
-            aged_items: indexed.filter(|it| it.0.age < max_age).map(|it| it.1).collect(),
+        let mut shard = Self {
+            withdrawn: FixedBitSet::new(),
+            submitted_by_buyer: FixedBitSet::with_capacity(items.len()),
+            aged_items: Vec::new(),
+            old_blockers: Vec::with_capacity(if blockers.is_empty() { 0 } else { items.len() }),
+            keys: vec![SlotKey::new(0, MemberId(0)); slot_count],
+            nets: vec![0; slot_count],
+            gross_sales: vec![0; slot_count],
+            covers: Vec::new(),
+            sale_starts,
+            slot_starts: (0..=book_count).map(|it| slots.get_rank(it * member_count)).collect(),
             purchases_by_slot: OnceLock::new(),
             purchases_by_member: OnceLock::new(),
             member_count,
-            old_blockers: match blockers {
-                [] => Vec::new(),
-                _ => {
-                    by_book.values().iter().map(|it| blockers.get(*it as usize).copied()).collect()
-                }
-            },
-            covers: Vec::new(),
-            withdrawn: FixedBitSet::new(),
-            submitted_by_buyer,
-            items,
-            keys,
-            nets,
-            gross_sales,
-            sale_starts,
-            slot_starts,
+            items: Vec::new(),
+        };
+        for (index, item) in items.iter_mut().enumerate() {
+            let extras = ItemExtras(item.seller_slot);
+            let book = extras.get_book();
+            item.seller_slot = slots.get_rank(get_key(book, item.seller));
+            let (seller_slot, buyer_slot) = (item.seller_slot as usize, item.buyer_slot as usize);
+            shard.keys[seller_slot] = SlotKey::new(book, item.seller);
+            shard.keys[buyer_slot] = SlotKey::new(book, item.buyer);
+            shard.nets[seller_slot] -= i128::from(item.quantity);
+            shard.nets[buyer_slot] += i128::from(item.quantity);
+            let gross_sales = &mut shard.gross_sales[seller_slot];
+            *gross_sales = gross_sales.saturating_add(item.quantity);
+            shard.submitted_by_buyer.set(index, extras.is_submitted_by_buyer());
+            if item.age < max_age {
+                shard.aged_items.push(index as u32);
+            }
+            if !blockers.is_empty() {
+                shard.old_blockers.push(extras.get_blocker());
+            }
         }
+        Self { items, ..shard }
     }
 
     /// Returns the indexes of the items, by their buyer's slot.
@@ -201,20 +219,15 @@ impl FrozenShard {
 
     /// Returns the number of pairs of slots that have a delivery between them.
     fn count_legs(&self) -> u64 {
-        // By slot: the last slot that counted its leg with it.
-        let (mut last_slots, mut count) = (vec![u32::MAX; self.keys.len()], 0);
-        for slot in 0..self.keys.len() as u32 {
-            let sales = self.get_sales(slot).map(|index| &self.items[index as usize]);
-            let purchases = self.get_purchases_by_slot().get(slot as usize).iter();
-            for item in sales.chain(purchases.map(|index| &self.items[*index as usize])) {
-                let other = item.buyer_slot ^ item.seller_slot ^ slot;
-                if item.quantity > 0 {
-                    let is_new = std::mem::replace(&mut last_slots[other as usize], slot) != slot;
-                    count += u64::from(is_new);
-                }
-            }
+        // By pair of members: one more than the last book in which it had a delivery.
+        let pair_count = if self.items.is_empty() { 0 } else { count_pairs(self.member_count) };
+        let (mut last_books, mut count) = (vec![0u16; pair_count], 0);
+        for item in self.items.iter().filter(|item| item.quantity > 0) {
+            let book = self.keys[item.seller_slot as usize].book + 1;
+            let last_book = &mut last_books[get_pair_index(item.buyer, item.seller)];
+            count += u64::from(std::mem::replace(last_book, book) != book);
         }
-        count / 2
+        count
     }
 
     pub fn count_books(&self) -> usize {
@@ -278,15 +291,14 @@ impl FrozenShard {
     }
 }
 
-/// The new trades of one batch. Trades can be withdrawn from it, but its positions never change.
+/// The new trades of one batch. Trades can be withdrawn from it.
 #[derive(Debug)]
 pub struct FrozenBatch {
     batch_id: BatchId,
-    /// By member, with the withdrawn trades.
-    cash_nets: Vec<i128>,
-    /// With the withdrawn trades.
+    member_count: usize,
+    /// Both are with the withdrawn trades, and without the moved ones.
     pub(super) edge_count: u64,
-    leg_count: OnceLock<u64>,
+    pub(super) leg_count: u64,
     /// By member: whether the shards' cached covers of it are outdated.
     pub(super) has_outdated_covers: Vec<bool>,
     /// The number of trades that were moved from the backlog.
@@ -300,21 +312,23 @@ impl FrozenBatch {
     pub(super) fn new(
         batch_id: BatchId,
         member_count: usize,
-        records: impl Iterator<Item = Vec<Record>>,
+        records: Vec<Vec<Record>>,
         edges: CashEdges,
         parallelism: Parallelism,
     ) -> Self {
         let max_age = convert_to_age(batch_id);
-        let shards =
-            parallelism.map(records, |it| FrozenShard::new(&it, &[], max_age, member_count));
-        let totals = iter_members(member_count).map(|member| edges.get_totals(member));
-        let cash_nets = totals.map(|totals| totals.sales - totals.purchases).collect();
-        let (edge_count, leg_count) = (edges.edge_count(), OnceLock::new());
+        let sizes = Vec::from_iter(records.iter().map(Vec::len));
+        let build_shard = |records: Vec<Record>| {
+            let shard = FrozenShard::new(&records, &[], max_age, member_count);
+            (shard.count_legs(), shard)
+        };
+        let shards = parallelism.map_largest_first(records, |index| sizes[index], build_shard);
+        let (leg_counts, shards): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
         Self {
             batch_id,
-            cash_nets,
-            edge_count,
-            leg_count,
+            member_count,
+            edge_count: edges.edge_count(),
+            leg_count: leg_counts.iter().sum(),
             has_outdated_covers: vec![false; member_count],
             moved_count: 0,
             edges,
@@ -331,10 +345,11 @@ impl FrozenBatch {
         extract_trades: impl Fn(usize, T) -> (Vec<Record>, Vec<Blocker>) + Send + Sync,
     ) {
         assert_eq!(self.moved_count, 0, "trades move into batch {} only once", self.batch_id);
-        self.count_legs(parallelism);
+        let sizes = self.list_shard_sizes();
         let (max_age, member_count) = (convert_to_age(self.batch_id), self.member_count());
         let inputs = self.shards.iter_mut().enumerate().zip(sources);
-        let counts = parallelism.map(inputs, |((index, shard), source)| {
+        let get_size = |index| sizes[index];
+        let counts = parallelism.map_largest_first(inputs, get_size, |((index, shard), source)| {
             let (mut records, blockers) = extract_trades(index, source);
             if !records.is_empty() {
                 let items = (0..shard.items.len()).filter(|item| !shard.withdrawn.contains(*item));
@@ -352,7 +367,7 @@ impl FrozenBatch {
     }
 
     pub fn member_count(&self) -> usize {
-        self.cash_nets.len()
+        self.member_count
     }
 
     /// Returns the number of trades that were not withdrawn.
@@ -360,15 +375,18 @@ impl FrozenBatch {
         self.edges.count_trades()
     }
 
-    /// Returns the number of combinations of a pair of members and an instrument, with the withdrawn
-    /// trades. The first call reads every trade, so make it off the path to the signature.
-    pub fn count_legs(&self, parallelism: Parallelism) -> u64 {
-        let parallelism = parallelism.limit_to(self.count_trades());
-        // The pool may run another job on this thread, so the count must not hold the cell's lock.
-        let count = self.leg_count.get().copied().unwrap_or_else(|| {
-            parallelism.map(&self.shards, FrozenShard::count_legs).into_iter().sum()
-        });
-        *self.leg_count.get_or_init(|| count)
+    fn list_shard_sizes(&self) -> [usize; SHARD_COUNT] {
+        std::array::from_fn(|index| self.shards[index].items.len())
+    }
+
+    /// Applies `function` to `inputs`, which are by shard. The shards with the most trades start first.
+    pub fn map_shards<T: Send, R: Send>(
+        &self,
+        parallelism: Parallelism,
+        inputs: impl IntoIterator<Item = T>,
+        function: impl Fn(T) -> R + Send + Sync,
+    ) -> Vec<R> {
+        parallelism.map_largest_first(inputs, |index| self.shards[index].items.len(), function)
     }
 
     /// Reads the covers, and builds an index, that a close needs. That changes no result, provided that the caller
@@ -376,7 +394,9 @@ impl FrozenBatch {
     pub fn cache_covers(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
         let parallelism = parallelism.limit_to(self.count_trades());
         self.has_outdated_covers.fill(false);
-        parallelism.map(self.shards.iter_mut().enumerate(), |(index, shard)| {
+        let (sizes, shards) = (self.list_shard_sizes(), self.shards.iter_mut().enumerate());
+        let get_size = |index| sizes[index];
+        parallelism.map_largest_first(shards, get_size, |(index, shard)| {
             shard.get_purchases_by_member();
             shard.covers = vec![UNKNOWN_COVER; shard.keys.len()];
             for slot in shard.items.iter().map(|item| item.seller_slot as usize).dedup() {
@@ -398,36 +418,6 @@ impl FrozenBatch {
         {
             shard.covers[slot as usize] = UNKNOWN_COVER;
         }
-    }
-
-    /// Returns whether [`Self::count_legs`] returns at once.
-    pub fn has_leg_count(&self) -> bool {
-        self.leg_count.get().is_some()
-    }
-
-    /// Returns the frozen cash position of `member`.
-    pub fn get_cash_net(&self, member: MemberId) -> i128 {
-        self.cash_nets[member.to_index()]
-    }
-
-    /// Returns the frozen non-zero positions in the instruments of `shard`, in ascending order of
-    /// asset. Call it for all shards in parallel.
-    pub fn group_positions(&self, shard: usize) -> ByMember<Position> {
-        let FrozenShard { keys, nets, .. } = &self.shards[shard];
-        let positions = keys.iter().zip(nets).filter(|(_, net)| **net != 0).map(|(key, &net)| {
-            (key.member, Position { asset: get_instrument(shard, key.book.into()), net })
-        });
-        ByMember::new(self.member_count(), positions)
-    }
-
-    /// Returns the frozen position of `member` in `asset`.
-    pub fn get_net(&self, member: MemberId, asset: AssetId) -> i128 {
-        if asset == AssetId::CASH {
-            return self.get_cash_net(member);
-        }
-        let shard = &self.shards[get_shard(asset)];
-        let slot = shard.find_slot(SlotKey::new(get_book(asset), member));
-        slot.map_or(0, |slot| shard.nets[slot as usize])
     }
 
     /// Returns the trade with the number, instrument and seller of `trade`, unless it is not here or was

@@ -37,11 +37,9 @@ mod selection;
 mod trade_copy;
 mod transfers;
 
-pub use backlog::{
-    Backlog, BacklogHeader, BacklogPage, BacklogSnapshot, BacklogSummary, InvalidSnapshot, PageId,
-};
+pub use backlog::{Backlog, BacklogHeader, BacklogPage, BacklogSnapshot, InvalidSnapshot, PageId};
 pub use by_member::ByMember;
-pub use calls::{CashCall, compute_cash_calls};
+pub use calls::{CashCall, compute_cash_calls, compute_positions};
 pub use collector::Collector;
 pub use decision::{Decision, InvalidDecision, Work, adopt_decision, close_covered_batch};
 use exclusion::ExclusionInput;
@@ -108,7 +106,8 @@ pub fn close_batch(
     assert!(backlog.members.len() <= member_count, "the backlog has over {member_count} members");
     let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
 
-    let shards = parallelism.map(0..SHARD_COUNT, |it| ShardState::new(it, batch, backlog, cover));
+    let shards = batch
+        .map_shards(parallelism, 0..SHARD_COUNT, |it| ShardState::new(it, batch, backlog, cover));
     let (mut shards, slots_at_risk): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
     let members = frozen::iter_members(member_count);
     let cash_covers: Vec<_> =
@@ -132,7 +131,7 @@ pub fn close_batch(
         exclusions: exclusion.exclusions,
         work: Work { edge_visits: exclusion.edge_visits, leg_visits: exclusion.leg_visits, ..work },
         sweep_cursor,
-        shards: parallelism.map(&shards, ShardState::build_decision),
+        shards: batch.map_shards(parallelism, &shards, ShardState::build_decision),
     };
     let close =
         result::build_close((batch, backlog, cover), shards, decision, prepared, parallelism);

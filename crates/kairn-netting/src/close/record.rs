@@ -152,7 +152,12 @@ impl Record {
     }
 }
 
-/// Hashes a trade number for an index, and for the checksum of a member's waiting trades.
+/// Returns a bound above the book of each of `records`.
+pub(super) fn count_books(records: &[Record]) -> usize {
+    records.iter().map(|record| record.book() + 1).max().unwrap_or(0)
+}
+
+/// Hashes a trade number for an index.
 #[inline]
 pub(super) fn hash_number(number: TradeNumber) -> u64 {
     let bits = (number.0 ^ (number.0 >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);

@@ -9,14 +9,14 @@ use itertools::Itertools;
 use kairn_protocol::{AssetId, BatchCounts, MemberId, Trade, TradeNumber};
 
 use super::{
-    Backlog, BacklogSummary, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch,
-    InvalidDecision, Net, Transfers,
+    Backlog, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch, InvalidDecision, Net,
+    Transfers,
     decision::ShardDecision,
     exclusion::CacheUpdates,
     frozen::{Item, iter_members},
     selection::ShardState,
 };
-use crate::{Cover, Parallelism, cover::get_capped_cover};
+use crate::{Cover, Parallelism, cover::get_capped_cover, prefetch::PREFETCH_COUNT};
 
 /// A new trade that rolled, a waiting trade that settled, or a waiting trade with another blocker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,10 +55,8 @@ pub struct Close {
     pub decision: Decision,
     pub cash_transfers: Transfers,
     pub shards: Vec<ClosedShard>,
-    /// By member: its waiting trades after this batch.
-    pub summaries: Vec<BacklogSummary>,
-    /// It counts new and waiting trades, and no withdrawn ones. `edge_count` is that of the frozen
-    /// trades. The caller sets `cancelled_count`, and `leg_count` from [`FrozenBatch::count_legs`].
+    /// It counts new and waiting trades, and no withdrawn ones. `edge_count` and `leg_count` are
+    /// those of the frozen trades. The caller sets `cancelled_count`.
     pub counts: BatchCounts,
     pub(super) caches: CacheUpdates,
 }
@@ -119,9 +117,8 @@ impl Close {
 /// What a shard's decision changes from the outcome in which exactly the new trades settle.
 #[derive(Default)]
 struct ShardTotals {
-    /// By member. Both are empty if the shard has no change.
+    /// By member. It is empty if the shard has no change.
     cash: Vec<i128>,
-    summaries: Vec<BacklogSummary>,
     settled_count: i64,
     settled_value: i128,
 }
@@ -139,10 +136,10 @@ fn list_trade_changes(
     let mut totals = ShardTotals::default();
     if decision.rolled.len() + decision.waiting.len() > 0 {
         totals.cash = vec![0; member_count];
-        totals.summaries = vec![BacklogSummary::default(); member_count];
     }
-    decision.rolled.iter().for_each(|it| shard.prefetch_item(it.0));
+    let mut later_items = decision.rolled.iter().skip(PREFETCH_COUNT / 4);
     for (index, old, new) in rolled.chain(waiting) {
+        later_items.next().inspect(|it| shard.prefetch_item(it.0));
         let item = shard.get_item(index);
         let sign = i64::from(old.is_some()) - i64::from(new.is_some());
         let amount = i128::from(sign) * i128::from(item.amount);
@@ -150,7 +147,6 @@ fn list_trade_changes(
         totals.settled_value += amount;
         for (party, receipt) in [(item.buyer, -amount), (item.seller, amount)] {
             totals.cash[party.to_index()] += receipt;
-            totals.summaries[party.to_index()].update(item.number, old, new);
         }
         if moved.get(index as usize).is_none_or(Option::is_none) {
             changes.push(TradeChange::new(item, old, new));
@@ -189,7 +185,8 @@ pub(super) fn build_close(
     parallelism: Parallelism,
 ) -> Result<Close, InvalidDecision> {
     let member_count = batch.member_count();
-    let results = parallelism.map(shards.into_iter().zip(&decision.shards), |(shard, decision)| {
+    let inputs = shards.into_iter().zip(&decision.shards);
+    let results = batch.map_shards(parallelism, inputs, |(shard, decision)| {
         let nets = shard.list_nets()?;
         let prepared = prepared.map(|close| &close.shards[shard.index].transfers);
         let reused = prepared.filter(|transfers| transfers.nets() == nets).cloned();
@@ -201,16 +198,14 @@ pub(super) fn build_close(
     });
     let (shards, totals): (Vec<_>, Vec<_>) = results.into_iter().collect::<Result<_, _>>()?;
 
-    let (mut cash_nets, mut summaries) = (Vec::new(), Vec::new());
+    let mut cash_nets = Vec::new();
     let changed: Vec<_> = totals.iter().filter(|totals| !totals.cash.is_empty()).collect();
     for member in iter_members(member_count) {
-        let (new, mut summary) = (batch.edges.get_totals(member), backlog.get_summary(member));
+        let new = batch.edges.get_totals(member);
         let change: i128 = changed.iter().map(|totals| totals.cash[member.to_index()]).sum();
         let cover = get_capped_cover(cover, member, AssetId::CASH);
         let net = check_net(member, AssetId::CASH, cover, new.sales - new.purchases + change)?;
         cash_nets.extend((net.amount != 0).then_some(net));
-        changed.iter().for_each(|totals| summary.add(totals.summaries[member.to_index()]));
-        summaries.push(summary);
     }
     let cash_transfers = Transfers::new(cash_nets, member_count);
 
@@ -223,6 +218,7 @@ pub(super) fn build_close(
         trade_count: new_count + retried_count,
         retried_count: retried_count + batch.moved_count,
         edge_count: batch.edge_count,
+        leg_count: batch.leg_count,
         settled_count,
         rolled_count,
         transfer_count: transfers.clone().map(|transfers| transfers.count).sum(),
@@ -237,12 +233,5 @@ pub(super) fn build_close(
         settled_value: new_value.strict_add_signed(totals.iter().map(|it| it.settled_value).sum()),
         ..BatchCounts::default()
     };
-    Ok(Close {
-        decision,
-        cash_transfers,
-        shards,
-        summaries,
-        counts,
-        caches: CacheUpdates::default(),
-    })
+    Ok(Close { decision, cash_transfers, shards, counts, caches: CacheUpdates::default() })
 }

@@ -377,9 +377,8 @@ fn call_allows_for_the_purchases_of_an_earlier_open_batch() {
     network.freeze();
     let earlier = network.frozen.take().unwrap();
     network.submit([0, 1], BOND, 1, 30);
-    network.freeze();
-    let call = compute_cash_calls(&network.frozen.unwrap(), &network.backlog, &[&earlier])[1];
-    assert_eq!((call.net, call.worst_case, call.gross_purchases), (-30, 130, 130));
+    let call = compute_cash_calls(&network.collector, 2, &network.backlog, &[&earlier])[1];
+    assert_eq!((call.position, call.worst_case, call.gross_purchases), (-30, 130, 130));
 }
 
 #[test]

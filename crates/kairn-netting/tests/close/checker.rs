@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_netting::{
     Cover,
-    close::{BacklogSummary, Blocker, Close, EligibleTrade, OVERDUE_BATCHES, get_shard},
+    close::{Blocker, Close, EligibleTrade, OVERDUE_BATCHES, get_shard},
 };
 use kairn_protocol::{AssetId, BatchId, Exclusion, MemberId, Trade};
 
@@ -101,13 +101,13 @@ fn list_blockers(
     blockers
 }
 
-fn check_transfers(close: &Close, nets: &Nets) {
+fn check_transfers(close: &Close, nets: &Nets, member_count: usize) {
     let (mut transferred, mut stated_nets) = (BTreeMap::new(), Nets::new());
     for transfers in close.shards.iter().map(|it| &*it.transfers).chain([&close.cash_transfers]) {
         stated_nets.extend(
             transfers.nets().iter().map(|it| ((it.member, it.asset), i128::from(it.amount))),
         );
-        for member in (0..close.summaries.len() as u16).map(MemberId) {
+        for member in (0..member_count as u16).map(MemberId) {
             assert!(transfers.get(member).is_sorted_by_key(|transfer| transfer.asset));
             for it in transfers.get(member) {
                 assert_eq!(
@@ -147,7 +147,7 @@ pub fn check_close(
     let nets = compute_nets(settled.iter().map(|it| &it.trade));
     let get_final_slack = |position| get_slack(accounts, &nets, position);
     assert!(nets.keys().all(|position| get_final_slack(*position) >= 0), "a debit is uncovered");
-    check_transfers(close, &nets);
+    check_transfers(close, &nets, accounts.is_authorised.len());
     check_totals(close, &outcomes);
 
     let exclusions = compute_exclusions(&all, accounts);
@@ -213,16 +213,11 @@ pub fn check_close(
 }
 
 fn check_totals(close: &Close, outcomes: &[(&EligibleTrade, Option<Blocker>)]) {
-    let mut summaries = vec![BacklogSummary::default(); close.summaries.len()];
     let (mut counts, mut values) = ([0, 0], [0, 0]);
     for (EligibleTrade { trade, .. }, blocker) in outcomes {
         counts[usize::from(blocker.is_some())] += 1;
         values[usize::from(blocker.is_some())] += u128::from(trade.amount);
-        for party in [trade.buyer, trade.seller] {
-            summaries[party.to_index()].update(trade.number, None, *blocker);
-        }
     }
-    assert_eq!(close.summaries, summaries);
     assert_eq!([close.counts.settled_count, close.counts.rolled_count], counts);
     assert_eq!(
         [close.counts.settled_value, close.counts.value - close.counts.settled_value],

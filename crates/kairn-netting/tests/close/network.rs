@@ -198,6 +198,11 @@ impl Network {
         let mut waiting: Vec<_> = self.backlog.iter_trades().map(|it| (it.0, Some(it.1))).collect();
         waiting.sort_by_key(|it| it.0.trade.number);
         assert!(waiting.iter().eq(self.pending.values().filter(|it| it.1.is_some())));
+        for member in (0..batch.member_count() as u16).map(MemberId) {
+            let trades = waiting.iter().map(|it| it.0.trade);
+            let count = trades.filter(|it| [it.buyer, it.seller].contains(&member)).count();
+            assert_eq!(self.backlog.count_member_trades(member), count as u64);
+        }
         settled
     }
 

@@ -6,11 +6,11 @@ use itertools::Itertools;
 use kairn_netting::{
     Parallelism,
     close::{
-        Backlog, BacklogSnapshot, Close, Collector, FrozenBatch, SHARD_COUNT, adopt_decision,
-        close_batch, close_covered_batch, compute_cash_calls,
+        Backlog, BacklogSnapshot, Close, Collector, FrozenBatch, adopt_decision, close_batch,
+        close_covered_batch, compute_cash_calls, compute_positions,
     },
 };
-use kairn_protocol::{AssetId, MemberId, Trade, decode, encode};
+use kairn_protocol::{AssetId, MemberId, Trade, decode, encode, limits::MAX_MEMBERS};
 use rand::{RngExt, seq::SliceRandom};
 
 use crate::{
@@ -32,14 +32,14 @@ fn create_network(seed: u64, traffic: &Traffic) -> Network {
 
 fn assert_equal_closes(actual: &Close, expected: &Close) {
     assert_eq!(actual.decision, expected.decision);
-    assert_eq!((actual.counts, &actual.summaries), (expected.counts, &expected.summaries));
+    assert_eq!(actual.counts, expected.counts);
     for (actual, expected) in actual.shards.iter().zip(&expected.shards) {
         let changes = [actual, expected]
             .map(|shard| shard.trade_changes.iter().sorted_by_key(|it| it.number));
         let [actual, expected] = changes.map(Vec::from_iter);
         assert_eq!(actual, expected);
     }
-    for member in (0..expected.summaries.len() as u16).map(MemberId) {
+    for member in (0..MAX_MEMBERS as u16).map(MemberId) {
         assert_eq!(actual.cash_transfers.get(member), expected.cash_transfers.get(member));
         for (actual, expected) in actual.shards.iter().zip(&expected.shards) {
             assert_eq!(actual.transfers.get(member), expected.transfers.get(member));
@@ -226,7 +226,7 @@ fn compare_thread_counts(rich_member_count: u16) -> u64 {
 }
 
 #[test]
-fn frozen_positions_are_the_net_of_the_new_trades_and_never_change() {
+fn calls_and_counts_are_those_of_the_trades_at_the_freeze() {
     for seed in list_seeds(30) {
         let mut traffic = Traffic { event_probability: 0.3, ..Traffic::new(seed) };
         let mut network = Network::new(traffic.member_count.into());
@@ -234,15 +234,16 @@ fn frozen_positions_are_the_net_of_the_new_trades_and_never_change() {
         for _ in 0..4 {
             traffic.submit_trades(&mut network);
             let new: Vec<_> = network.collector.iter_trades().map(|it| it.trade).collect();
-            network.freeze();
             let all: Vec<_> = network.pending.values().map(|it| &it.0.trade).collect();
-            let (nets, worst_cases) =
-                (compute_nets(all.iter().copied()), compute_worst_cases(&all));
-            let calls = compute_cash_calls(network.frozen.as_ref().unwrap(), &network.backlog, &[]);
+            let (worst_cases, mut positions) = (compute_worst_cases(&all), Nets::new());
+            let calls =
+                compute_cash_calls(&network.collector, members.len(), &network.backlog, &[]);
             for (member, call) in members.clone().zip(calls) {
-                let [net, worst_case] =
-                    [&nets, &worst_cases].map(|it| *it.get(&(member, AssetId::CASH)).unwrap_or(&0));
-                assert_eq!((call.net, call.worst_case), (net, worst_case.unsigned_abs()));
+                let worst_case = worst_cases.get(&(member, AssetId::CASH)).unwrap_or(&0);
+                assert_eq!(call.worst_case, worst_case.unsigned_abs());
+                if call.position != 0 {
+                    positions.insert((member, AssetId::CASH), call.position);
+                }
                 let purchases = all.iter().filter(|trade| trade.buyer == member);
                 assert_eq!(call.gross_purchases, purchases.map(|it| u128::from(it.amount)).sum());
                 assert_eq!(
@@ -251,25 +252,22 @@ fn frozen_positions_are_the_net_of_the_new_trades_and_never_change() {
                 );
             }
 
-            traffic.change_network(&mut network);
-            let (batch, mut positions) = (network.frozen.as_ref().unwrap(), Nets::new());
-            positions
-                .extend(members.clone().map(|it| ((it, AssetId::CASH), batch.get_cash_net(it))));
-            positions.retain(|_, net| *net != 0);
-            for part in (0..SHARD_COUNT).map(|shard| batch.group_positions(shard)) {
+            for part in compute_positions(&network.collector, Parallelism::Sequential) {
                 for member in members.clone() {
                     positions
                         .extend(part.get(member).iter().map(|it| ((member, it.asset), it.net)));
                 }
             }
             assert_eq!(positions, compute_nets(&new));
-            assert!(positions.iter().all(|(it, net)| batch.get_net(it.0, it.1) == *net));
+
+            network.freeze();
+            traffic.change_network(&mut network);
             let get_pair = |it: &Trade| (it.buyer.min(it.seller), it.buyer.max(it.seller));
             let deliveries = new.iter().filter(|it| it.quantity > 0);
             let legs = BTreeSet::from_iter(deliveries.map(|it| (get_pair(it), it.instrument)));
-            assert_eq!(batch.count_legs(Parallelism::Sequential), legs.len() as u64);
             let close = network.compute_close(None, Parallelism::Sequential);
             let edges = BTreeSet::from_iter(new.iter().map(get_pair));
+            assert_eq!(close.counts.leg_count, legs.len() as u64);
             assert_eq!(close.counts.edge_count, edges.len() as u64);
             network.apply(&close);
         }

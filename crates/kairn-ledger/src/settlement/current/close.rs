@@ -89,11 +89,14 @@ impl CurrentSettlement {
             cover: &cover,
             members: &self.members,
         };
-        let members = inputs.build_statements(prepared, parallelism);
+        let decision = (batch.digests.batch_salt, &close.decision);
+        let (members, decision_digest) = parallelism.join(
+            || inputs.build_statements(prepared, parallelism),
+            || Digest::hash_value("kairn close decision", &decision),
+        );
         let tree =
             MerkleTree::new(&Vec::from_iter(members.iter().map(|result| result.statement_digest)));
-        let decision = (batch.digests.batch_salt, &close.decision);
-        let backlog = (Vec::new(), Digest::hash_value("kairn close decision", &decision));
+        let backlog = (Vec::new(), decision_digest);
         let proposal = Arc::new(Proposal::new(
             entry,
             &self.chain,
@@ -108,7 +111,6 @@ impl CurrentSettlement {
         let progress = Some(Progress::FundingClosed(proposal.clone()));
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
 
-        let leg_count = self.book.get_funding_batch().1.count_legs(parallelism);
         let final_totals = Arc::new(self.book.sum_final_trades(&close, &cancelled, parallelism));
         for ((state, account), result) in
             self.members.iter_mut().zip(&mut self.register.accounts).zip(&members)
@@ -117,7 +119,6 @@ impl CurrentSettlement {
             state.summary = result.summary;
         }
         let counts = BatchCounts {
-            leg_count,
             cancelled_count: cancelled.len() as u64,
             backlog_count: members.iter().map(|result| result.summary.trade_count).sum::<u64>() / 2,
             ..close.counts
@@ -189,8 +190,10 @@ impl CurrentSettlement {
 
         let parallelism = self.options.choose_parallelism(counts.settled_count as usize);
         let accounts = self.register.accounts.iter_mut().zip(&members);
-        map_members(parallelism, accounts, |_, (account, result)| account.apply_nets(&result.nets));
-        self.book.remove_final_trades(&cancelled);
+        parallelism.join(
+            || self.book.remove_final_trades(&cancelled),
+            || map_members(parallelism, accounts, |_, (account, it)| account.apply_nets(&it.nets)),
+        );
         Ok(published)
     }
 }

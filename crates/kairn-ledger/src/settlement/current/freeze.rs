@@ -2,23 +2,21 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{
-    Parallelism,
-    close::{CashCall, FrozenBatch, SHARD_COUNT},
-};
+use kairn_netting::close::{ByMember, CashCall};
 use kairn_protocol::{
     AssetId, BatchId, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer, FundingCall,
-    MemberId, Position, StreamId, TradeNumberSet, compute_batch_salt, compute_positions_digest,
+    MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
+    compute_positions_digest,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{CurrentSettlement, book::BatchTrades, shard_merge::merge_parts};
+use super::{CurrentSettlement, shard_merge::merge_parts, trade_outcomes::OutcomeParts};
 use crate::{
     admitted::AdmittedFreeze,
-    member_table::{iter_member_ids, map_members},
+    member_table::iter_member_ids,
     settlement::{
         cover::{AuthorisationOrigin, BatchCaps},
-        progress::{FrozenDigests, Progress},
+        progress::{FrozenDigests, Progress, SettlementOutput},
         recording::{Notices, notify_members},
     },
 };
@@ -39,17 +37,20 @@ pub(super) struct OpenCall {
     /// See [`kairn_protocol::StatementExtension::trades_digest`].
     pub trades_digest: Digest,
     pub has_trades: bool,
+    /// The number of its non-zero positions, by which the close schedules its statement.
+    pub position_count: u32,
     gross_purchases: u64,
     /// That of the member's last authorisation, even if it was removed.
     pub origin: Option<AuthorisationOrigin>,
 }
 
 impl CurrentSettlement {
-    pub(super) fn freeze_batch(
+    pub(super) fn freeze_batch<T>(
         &mut self,
         freeze: AdmittedFreeze,
         events: &mut EventBuffer,
-    ) -> Progress {
+        publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
+    ) -> T {
         let AdmittedFreeze {
             batch_id, time_ms, close_time_ms, activated_rules, hand_overs, ..
         } = freeze;
@@ -61,9 +62,17 @@ impl CurrentSettlement {
             notify_members(self.members.len(), &Event::RulesActivated { version }, events);
         }
 
+        let cash_calls = self.book.prepare_calls();
         let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
-        let (trades, batch, cash_calls) = self.book.freeze_batch(parallelism);
-        let calls = build_calls(trades, batch, &cash_calls, close_time_ms, parallelism);
+        let (trades, positions) =
+            (self.book.get_collecting_trades(), || self.book.compute_positions(parallelism));
+        let (positions, listed) = parallelism
+            .join(positions, || OutcomeParts::from_batch(trades, cash_calls.len(), parallelism));
+        let inputs = CallInputs { batch_id, close_time_ms, positions, listed };
+        let members = iter_member_ids().zip(&cash_calls);
+        let get_size = |index| inputs.count_positions(MemberId(index as u16));
+        let calls = parallelism
+            .map_largest_first(members, get_size, |(member, cash)| inputs.build_call(member, cash));
         let mut open_calls = Vec::with_capacity(calls.len());
         for (member, ((mut call, digest), cash)) in
             iter_member_ids().zip(calls.into_iter().zip(cash_calls))
@@ -72,9 +81,9 @@ impl CurrentSettlement {
             events.push_funding_call(member.into(), &call);
             open_calls.push(OpenCall {
                 digest,
-                trades_digest: std::mem::take(&mut self.members[member.to_index()].trade_hasher)
-                    .compute_digest(),
+                trades_digest: Digest::ZERO,
                 has_trades: cash.has_trades,
+                position_count: inputs.count_positions(member) as u32,
                 gross_purchases: cash.gross_purchases.try_into().unwrap_or(u64::MAX),
                 origin: None,
             });
@@ -90,7 +99,17 @@ impl CurrentSettlement {
             caps: vec![None; open_calls.len()],
             calls: open_calls,
         });
-        Progress::Frozen { batch_id, close_time_ms, positions_digest }
+        let progress = Some(Progress::Frozen { batch_id, close_time_ms, positions_digest });
+        let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
+
+        // Only the close needs the rest, so it is done while the members answer.
+        drop(inputs);
+        let calls = &mut self.open_batches.back_mut().expect("a batch has frozen").calls;
+        parallelism.map(self.members.iter_mut().zip(calls), |(member, call)| {
+            call.trades_digest = std::mem::take(&mut member.trade_hasher).compute_digest();
+        });
+        self.book.freeze_batch(parallelism);
+        published
     }
 
     /// Returns the member's cash and its standing cash cap, less the most that earlier batches can draw.
@@ -110,47 +129,50 @@ impl CurrentSettlement {
     }
 }
 
-/// Returns each member's call, without its headroom, and the call's digest.
-fn build_calls(
-    trades: &BatchTrades,
-    batch: &FrozenBatch,
-    cash_calls: &[CashCall],
+struct CallInputs {
+    batch_id: BatchId,
     close_time_ms: u64,
-    parallelism: Parallelism,
-) -> Vec<(FundingCall<EncodedPositions>, Digest)> {
-    let mut lists = vec![<[TradeNumberSet; 2]>::default(); cash_calls.len()];
-    let omitted = trades.iter_omitted().map(|(number, trade, _)| (1, number, trade));
-    for (list, number, trade) in
-        trades.iter_earlier().map(|(number, trade)| (0, number, trade)).chain(omitted)
-    {
-        [trade.buyer, trade.seller]
-            .iter()
-            .for_each(|party| lists[party.to_index()][list].push(number));
+    /// By shard.
+    positions: Vec<ByMember<Position>>,
+    listed: OutcomeParts,
+}
+
+impl CallInputs {
+    fn count_positions(&self, member: MemberId) -> usize {
+        self.positions.iter().map(|shard| shard.get(member).len()).sum()
     }
-    let shards = parallelism.map(0..SHARD_COUNT, |shard| batch.group_positions(shard));
-    map_members(
-        parallelism,
-        lists.into_iter().zip(cash_calls),
-        |member, ([earlier, omitted], cash)| {
-            let cash_position = Position { asset: AssetId::CASH, net: batch.get_cash_net(member) };
-            let cash_position = (cash_position.net != 0).then_some(cash_position);
-            let mut parts = vec![cash_position.as_slice()];
-            parts.extend(shards.iter().map(|shard| shard.get(member)));
-            let positions = merge_parts(&parts, |position| position.asset);
-            let has_lists = !earlier.is_empty() || !omitted.is_empty();
-            let call = FundingCall {
-                batch_id: trades.batch_id,
-                close_time_ms,
-                retried: earlier,
-                positions: EncodedPositions::new(&positions),
-                worst_case_cash: cash.worst_case,
-                cash_headroom: 0,
-                standing_cash_headroom: 0,
-                carried: has_lists
-                    .then(|| CarriedTrades { withdrawn: omitted, ..CarriedTrades::default() }),
-            };
-            let digest = call.extend_digest(call.positions.compute_digest(call.batch_id, member));
-            (call, digest)
-        },
-    )
+
+    /// Returns the member's call, without its headroom, and the call's digest.
+    fn build_call(
+        &self,
+        member: MemberId,
+        cash: &CashCall,
+    ) -> (FundingCall<EncodedPositions>, Digest) {
+        let Self { batch_id, close_time_ms, .. } = *self;
+        let (mut lists, end) =
+            (<[TradeNumberSet; 2]>::default(), TradeNumber::new(batch_id.next(), 0));
+        for outcome in self.listed.collect_outcomes(member) {
+            lists[usize::from(outcome.get_reason().is_some())].push(outcome.get_number(end));
+        }
+        let [earlier, omitted] = lists;
+        let cash_position = Position { asset: AssetId::CASH, net: cash.position };
+        let cash_position = (cash_position.net != 0).then_some(cash_position);
+        let mut parts = vec![cash_position.as_slice()];
+        parts.extend(self.positions.iter().map(|shard| shard.get(member)));
+        let positions = merge_parts(&parts, |position| position.asset);
+        let has_lists = !earlier.is_empty() || !omitted.is_empty();
+        let call = FundingCall {
+            batch_id,
+            close_time_ms,
+            retried: earlier,
+            positions: EncodedPositions::new(&positions),
+            worst_case_cash: cash.worst_case,
+            cash_headroom: 0,
+            standing_cash_headroom: 0,
+            carried: has_lists
+                .then(|| CarriedTrades { withdrawn: omitted, ..CarriedTrades::default() }),
+        };
+        let digest = call.extend_digest(call.positions.compute_digest(batch_id, member));
+        (call, digest)
+    }
 }

@@ -10,6 +10,7 @@ mod preparation;
 mod shard_merge;
 mod snapshot;
 mod statements;
+mod trade_outcomes;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -145,9 +146,7 @@ impl CurrentSettlement {
             AdmittedBody::Commands(commands) => output.replies.extend(
                 commands.into_iter().filter_map(|command| self.apply_command(command, events)),
             ),
-            AdmittedBody::Freeze(freeze) => {
-                output.progress = Some(self.freeze_batch(freeze, events))
-            }
+            AdmittedBody::Freeze(freeze) => return Ok(self.freeze_batch(freeze, events, publish)),
             AdmittedBody::CloseFunding(close) => {
                 return Ok(self.close_funding(close, events, on_step, publish));
             }

@@ -77,7 +77,6 @@ impl CurrentSettlement {
                     None => self.preparation = Preparation::Uncovered,
                 }
             }
-            _ if !frozen.has_leg_count() => _ = frozen.count_legs(parallelism),
             _ => return false,
         }
         true

@@ -7,14 +7,19 @@ use kairn_netting::{
 };
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Statement,
-    StatementExtension, TradeNumber, TradeNumberSet, compute_statement_digest, encode,
-    prefetch_line,
+    StatementExtension, TradeNumber, TradeNumberSet, compute_statement_digest,
 };
 
-use super::{Member, book::BatchTrades, freeze::OpenBatch, shard_merge::merge_parts};
+use super::{
+    Member,
+    book::BatchTrades,
+    freeze::OpenBatch,
+    shard_merge::merge_parts,
+    trade_outcomes::{OutcomeParts, TradeOutcome, merge_outcomes},
+};
 use crate::{
     book_change::SubmittedTrade,
-    member_table::map_members,
+    member_table::iter_member_ids,
     settlement::{
         cover::{BatchCover, compute_standing_draws},
         nets::{assert_zero_sum, compute_balances, sum_transfers},
@@ -30,36 +35,6 @@ pub(super) struct MemberResult {
     pub summary: BacklogSummary,
     pub statement: Bytes,
     pub statement_digest: Digest,
-}
-
-/// A trade that a statement names, with the reason why it does not settle, or none if it does.
-///
-/// It has 8 bytes, because a statement after a long default sorts millions. The high bits are the
-/// number's distance from the end of the batch, so the order is descending by number, and then by reason.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct TradeOutcome(u64);
-
-impl TradeOutcome {
-    const REASON_BITS: u32 = 5;
-
-    /// `end` is the first number of the next batch.
-    #[inline]
-    fn new(end: TradeNumber, number: TradeNumber, reason: Option<RollReason>) -> Self {
-        let distance = (end.0 - number.0).strict_mul(1 << Self::REASON_BITS);
-        Self(distance + reason.map_or(0, |reason| reason as u64 + 1))
-    }
-
-    #[inline]
-    fn get_number(self, end: TradeNumber) -> TradeNumber {
-        TradeNumber(end.0 - (self.0 >> Self::REASON_BITS))
-    }
-
-    #[inline]
-    fn get_reason(self) -> Option<RollReason> {
-        (self.0 % (1 << Self::REASON_BITS))
-            .checked_sub(1)
-            .map(|index| RollReason::ALL[index as usize])
-    }
 }
 
 /// The trades that one member's statement names.
@@ -106,11 +81,13 @@ impl StatementInputs<'_> {
         prepared: Vec<PreparedStatement>,
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
-        let changes = self.group_changes(parallelism);
+        let (changes, (parts, cancelled)) =
+            parallelism.join(|| self.group_changes(parallelism), || self.list_trades(parallelism));
         let is_checked = !prepared.is_empty();
         let prepared = prepared.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
-        let inputs = self.list_trades().into_iter().zip(prepared);
-        let results = map_members(parallelism, inputs, |member, (listed, prepared)| {
+        let inputs = cancelled.into_iter().zip(prepared);
+        let results = self.map_members(parallelism, inputs, |member, (cancelled, prepared)| {
+            let listed = ListedTrades { outcomes: parts.collect_outcomes(member), cancelled };
             let valid =
                 prepared.filter(|it| it.listed == listed && it.is_funded(member, self.cover));
             let compute_draws = |nets: &_| compute_standing_draws(self.cover, member, nets);
@@ -128,9 +105,12 @@ impl StatementInputs<'_> {
 
     /// The close must have no trade change. Returns `None` if a debit exceeds its balance.
     pub fn prepare_statements(&self, parallelism: Parallelism) -> Option<Vec<PreparedStatement>> {
-        let statements = map_members(parallelism, self.list_trades(), |member, listed| {
+        let ((parts, cancelled), changes) =
+            (self.list_trades(parallelism), OutcomeParts::default());
+        let statements = self.map_members(parallelism, cancelled, |member, cancelled| {
+            let listed = ListedTrades { outcomes: parts.collect_outcomes(member), cancelled };
             let result =
-                self.build_result(member, (listed.clone(), &[]), |_| Vec::new(), parallelism)?;
+                self.build_result(member, (listed.clone(), &changes), |_| Vec::new(), parallelism)?;
             let movements_digest = self.cover.accounts[member.to_index()].movements_digest;
             Some(PreparedStatement { result, listed, movements_digest })
         });
@@ -139,15 +119,27 @@ impl StatementInputs<'_> {
         Some(statements)
     }
 
+    /// The members with the longest statements start first.
+    fn map_members<I: Send, T: Send>(
+        &self,
+        parallelism: Parallelism,
+        inputs: impl IntoIterator<Item = I>,
+        map: impl Fn(MemberId, I) -> T + Send + Sync,
+    ) -> Vec<T> {
+        let get_size = |index: usize| self.batch.calls[index].position_count as usize;
+        let inputs = iter_member_ids().zip(inputs);
+        parallelism.map_largest_first(inputs, get_size, |(member, input)| map(member, input))
+    }
+
     fn get_end(&self) -> TradeNumber {
         TradeNumber::new(self.batch.batch_id.next(), 0)
     }
 
     /// Returns, by shard, the trades that the close changed.
-    fn group_changes(&self, parallelism: Parallelism) -> Vec<ByMember<TradeOutcome>> {
-        let shards = self.close.shards.iter().filter(|shard| !shard.trade_changes.is_empty());
-        let end = self.get_end();
-        parallelism.map(shards, |shard| {
+    fn group_changes(&self, parallelism: Parallelism) -> OutcomeParts {
+        let (shards, end) = (&self.close.shards, self.get_end());
+        let get_size = |index: usize| shards[index].trade_changes.len();
+        OutcomeParts(parallelism.map_largest_first(shards, get_size, |shard| {
             let sides = shard.trade_changes.iter().flat_map(|change| {
                 [(change.buyer, true), (change.seller, false)].map(|(party, is_buyer)| {
                     let reason = change.blocker.map(|blocker| convert_to_reason(blocker, is_buyer));
@@ -155,53 +147,38 @@ impl StatementInputs<'_> {
                 })
             });
             ByMember::new(self.batch.calls.len(), sides)
-        })
+        }))
     }
 
-    /// Returns, by member, the trades that its statement names whatever the close decides.
-    fn list_trades(&self) -> Vec<ListedTrades> {
-        let mut lists = vec![ListedTrades::default(); self.batch.calls.len()];
-        let earlier = self.trades.iter_earlier().map(|(number, trade)| (number, trade, [None; 2]));
-        let omitted = (self.trades.iter_omitted())
-            .map(|(number, trade, cause)| (number, trade, cause.to_roll_reasons().map(Some)));
-        for (number, trade, reasons) in earlier.chain(omitted) {
-            for (party, reason) in [trade.buyer, trade.seller].into_iter().zip(reasons) {
-                lists[party.to_index()].outcomes.push(TradeOutcome::new(
-                    self.get_end(),
-                    number,
-                    reason,
-                ));
-            }
-        }
+    /// Returns the trades that the statements name whatever the close decides, and the cancelled ones by member.
+    fn list_trades(&self, parallelism: Parallelism) -> (OutcomeParts, Vec<TradeNumberSet>) {
+        let mut cancelled = vec![TradeNumberSet::default(); self.batch.calls.len()];
         for SubmittedTrade { trade, .. } in self.cancelled {
             [trade.buyer, trade.seller]
                 .iter()
-                .for_each(|it| lists[it.to_index()].cancelled.push(trade.number));
+                .for_each(|party| cancelled[party.to_index()].push(trade.number));
         }
-        lists
+        (OutcomeParts::from_batch(self.trades, cancelled.len(), parallelism), cancelled)
     }
 
     fn build_result(
         &self,
         member: MemberId,
-        (listed, changes): (ListedTrades, &[ByMember<TradeOutcome>]),
+        (listed, changes): (ListedTrades, &OutcomeParts),
         compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
         parallelism: Parallelism,
     ) -> Option<MemberResult> {
-        let (ListedTrades { mut outcomes, cancelled }, index) = (listed, member.to_index());
+        let (ListedTrades { outcomes, cancelled }, index) = (listed, member.to_index());
         let mut parts = vec![self.close.cash_transfers.get(member)];
         parts.extend(self.close.shards.iter().map(|shard| shard.transfers.get(member)));
         let transfers = merge_parts(&parts, |transfer| transfer.asset);
-        let changes = changes.iter().map(|shard| shard.get(member));
-        let changes = Vec::from_iter(changes.inspect(|changes| prefetch_line(changes, 0)));
-        outcomes.reserve_exact(changes.iter().map(|changes| changes.len()).sum());
-        changes.into_iter().for_each(|changes| outcomes.extend_from_slice(changes));
-        parallelism.sort_items(&mut outcomes);
+        let mut changes = changes.collect_outcomes(member);
+        parallelism.sort_items(&mut changes);
 
         let (mut summary, mut retried) = (self.members[index].summary, TradeNumberSet::default());
         let mut rolled = RollReason::ALL.map(|reason| (reason, TradeNumberSet::default()));
         let (end, mut previous_number) = (self.get_end(), None);
-        for outcome in outcomes.into_iter().rev() {
+        for outcome in merge_outcomes(&outcomes, &changes) {
             let (number, reason) = (outcome.get_number(end), outcome.get_reason());
             // An earlier trade that joined this batch and rolls is listed twice, first with its reason.
             if previous_number.replace(number) == Some(number) {
@@ -238,7 +215,7 @@ impl StatementInputs<'_> {
                 trades_digest: Some(call.trades_digest),
             },
         };
-        let encoded = Bytes::from(encode(&statement));
+        let encoded = Bytes::from(statement.encode_bytes());
         Some(MemberResult {
             nets,
             standing_draws: statement.standing_draws,

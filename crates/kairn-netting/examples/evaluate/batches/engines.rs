@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Instant};
 
 use kairn_netting::{
     Cover, Parallelism,
-    close::{self, Backlog, Collector, EligibleTrade, SHARD_COUNT},
+    close::{self, Backlog, Collector, EligibleTrade},
     legacy::{self, BacklogRules, MemberStatus, QueueKind, WaitingTrades},
 };
 use kairn_protocol::{
@@ -114,12 +114,12 @@ impl Engine for Rules6 {
             collector.add(EligibleTrade { trade, age: batch_id, is_submitted_by_buyer: false });
         }
         stopwatch.end_step("collect");
-        let mut batch = collector.freeze(batch_id, member_count, PARALLELISM);
-        let positions = (0..SHARD_COUNT).into_par_iter().map(|shard| batch.group_positions(shard));
         std::hint::black_box((
-            positions.collect::<Vec<_>>(),
-            close::compute_cash_calls(&batch, &self.backlog, &[]),
+            close::compute_positions(&collector, PARALLELISM),
+            close::compute_cash_calls(&collector, member_count, &self.backlog, &[]),
         ));
+        stopwatch.end_step("calls");
+        let mut batch = collector.freeze(batch_id, member_count, PARALLELISM);
         stopwatch.end_step("freeze");
 
         let funding = close::Funding {

@@ -1,10 +1,12 @@
 //! Applies a close to the backlog.
 
+use kairn_protocol::AssetId;
+
 use super::{Backlog, BacklogMember, BacklogShard, Entry, Note, Outage};
 use crate::{
     Parallelism,
     close::{
-        Blocker, Close, FrozenBatch,
+        Blocker, ByMember, Close, FrozenBatch,
         decision::ShardDecision,
         frozen::{SlotKey, iter_members},
         record::{Record, convert_to_age, get_book, get_instrument},
@@ -85,7 +87,8 @@ impl Backlog {
         for (id, member) in iter_members(member_count).zip(&mut self.members) {
             member.is_noted = false;
             let first_age = convert_to_age(batch.batch_id());
-            let outage = Outage { first_age, earlier_count: member.summary.trade_count };
+            let earlier_count = self.edges.get_totals(id).trade_count.unsigned_abs();
+            let outage = Outage { first_age, earlier_count };
             let is_staying_out = decision.staying_out.binary_search(&id).is_ok();
             member.outage = is_staying_out.then(|| member.outage.unwrap_or(outage));
         }
@@ -98,10 +101,13 @@ impl Backlog {
         }
 
         let inputs = self.shards.iter_mut().zip(0..).zip(&decision.shards);
-        let results =
-            parallelism.map(inputs.zip(&close.shards), |(((shard, index), decision), closed)| {
+        let results = batch.map_shards(
+            parallelism,
+            inputs.zip(&close.shards),
+            |(((shard, index), decision), closed)| {
                 shard.apply_decision((batch, index), decision, closed.transfers.nets())
-            });
+            },
+        );
         let mut changes = Vec::new();
         for (shard, (shard_changes, debited)) in results.into_iter().enumerate() {
             for key in debited {
@@ -113,9 +119,8 @@ impl Backlog {
             changes.push(shard_changes);
         }
         self.update_members(&changes, parallelism);
-        for (member, summary) in self.members.iter().zip(&close.summaries) {
-            assert_eq!(member.summary, *summary, "the close is of another backlog");
-        }
+        let (actual, expected) = (self.edges.count_trades() as u64, close.counts.backlog_count);
+        assert_eq!(actual, expected, "the close is of another backlog");
     }
 
     /// Updates the totals and the cash queues. `changes` is by shard.
@@ -124,53 +129,73 @@ impl Backlog {
         changes: &[Vec<StoreChange>],
         parallelism: Parallelism,
     ) {
-        // By member: the order and the entry of each purchase that leaves, and of each that joins.
-        let mut cash_changes = vec![[Vec::new(), Vec::new()]; self.members.len()];
-        for (shard, changes) in changes.iter().enumerate() {
-            for change in changes {
-                self.update_totals(shard, change);
-                let StoreChange { index, ref record, old, new } = *change;
-                if old == Some(Blocker::Cash) || new == Some(Blocker::Cash) {
-                    let entry = Entry { index, tag: shard as u16, debit: record.amount };
-                    let is_joining = new == Some(Blocker::Cash);
-                    cash_changes[record.buyer().to_index()][usize::from(is_joining)]
-                        .push((record.order(), entry));
+        let Self { shards, members, edges, .. } = self;
+        let update_edges = || {
+            for change in changes.iter().flatten() {
+                let sign = i32::from(change.new.is_some()) - i32::from(change.old.is_some());
+                if sign != 0 {
+                    edges.update(&change.record, sign);
                 }
             }
-        }
-        let shards = &self.shards;
-        let get_order =
-            |entry: &Entry| shards[usize::from(entry.tag)].store.get_record(entry.index).order();
-        let inputs = self.members.iter_mut().zip(cash_changes);
-        let inputs = inputs.filter(|(_, lists)| lists.iter().any(|list| !list.is_empty()));
-        parallelism.map(inputs, |(member, [leaving, mut joining])| {
-            if leaving.len() == member.cash_queue.count_entries() {
-                member.cash_queue = Default::default();
-            } else {
-                for (order, entry) in leaving {
-                    member.cash_queue.remove(entry.index, entry.tag, order);
-                }
-            }
-            joining.sort_unstable_by_key(|(order, _)| *order);
-            for (order, entry) in joining {
-                member.cash_queue.insert(entry, order, get_order);
-            }
+        };
+        parallelism.join(update_edges, || {
+            let member_count = members.len();
+            let parts = parallelism.map(changes.iter().enumerate(), |(shard, changes)| {
+                group_member_changes(shard, changes, member_count)
+            });
+            parallelism.map(iter_members(member_count).zip(members), |(id, member)| {
+                let new_sales = parts.iter().flat_map(|(_, new_sales)| new_sales.get(id));
+                new_sales.for_each(|it| member.unverified.grow_and_insert(it.to_index()));
+                let purchases = parts.iter().flat_map(|(purchases, _)| purchases.get(id));
+                member.update_cash_queue(purchases.copied().partition(|it| it.is_joining), shards);
+            });
         });
     }
+}
 
-    pub(super) fn update_totals(&mut self, shard: usize, change: &StoreChange) {
-        let StoreChange { ref record, old, new, .. } = *change;
-        for party in [record.buyer(), record.seller()] {
-            self.members[party.to_index()].summary.update(record.number, old, new);
+/// A purchase that joins or leaves its buyer's cash queue.
+#[derive(Clone, Copy)]
+struct QueueChange {
+    order: u128,
+    entry: Entry,
+    is_joining: bool,
+}
+
+/// Returns the changes of the cash queues by buyer, and the instruments of the new waiting trades by seller.
+fn group_member_changes(
+    shard: usize,
+    changes: &[StoreChange],
+    member_count: usize,
+) -> (ByMember<QueueChange>, ByMember<AssetId>) {
+    let purchases = changes.iter().filter(|it| [it.old, it.new].contains(&Some(Blocker::Cash)));
+    let purchases = purchases.map(|&StoreChange { index, ref record, new, .. }| {
+        let entry = Entry { index, tag: shard as u16, debit: record.amount };
+        let is_joining = new == Some(Blocker::Cash);
+        (record.buyer(), QueueChange { order: record.order(), entry, is_joining })
+    });
+    let new_sales = changes.iter().filter(|change| change.old.is_none()).map(|it| &it.record);
+    let new_sales = new_sales.map(|it| (it.seller(), get_instrument(shard, it.book())));
+    (ByMember::new(member_count, purchases), ByMember::new(member_count, new_sales))
+}
+
+impl BacklogMember {
+    fn update_cash_queue(
+        &mut self,
+        (mut joining, leaving): (Vec<QueueChange>, Vec<QueueChange>),
+        shards: &[BacklogShard],
+    ) {
+        if leaving.len() == self.cash_queue.count_entries() {
+            self.cash_queue = Default::default();
+        } else {
+            for QueueChange { order, entry, .. } in leaving {
+                self.cash_queue.remove(entry.index, entry.tag, order);
+            }
         }
-        if old.is_none() {
-            let instrument = get_instrument(shard, record.book());
-            self.members[record.seller().to_index()]
-                .unverified
-                .grow_and_insert(instrument.to_index());
-            self.edges.update(record, 1);
-        } else if new.is_none() {
-            self.edges.update(record, -1);
+        let get_order =
+            |entry: &Entry| shards[usize::from(entry.tag)].store.get_record(entry.index).order();
+        joining.sort_unstable_by_key(|change| change.order);
+        for QueueChange { order, entry, .. } in joining {
+            self.cash_queue.insert(entry, order, get_order);
         }
     }
 }

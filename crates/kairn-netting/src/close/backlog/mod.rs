@@ -22,36 +22,8 @@ use super::{
     Blocker, EligibleTrade, SHARD_COUNT,
     edges::CashEdges,
     frozen::SlotKey,
-    record::{Record, get_book, get_shard, hash_number},
+    record::{Record, get_book, get_shard},
 };
-
-/// Identifies one member's waiting trades and their blockers. Both sides update it from the changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BacklogSummary {
-    pub trade_count: u64,
-    /// It detects errors of bookkeeping, and is not secure against a chosen set of trades.
-    pub checksum: u64,
-}
-
-impl BacklogSummary {
-    /// Records that a trade's blocker goes from `old` to `new`. `None` means that it does not wait.
-    #[inline]
-    pub fn update(&mut self, number: TradeNumber, old: Option<Blocker>, new: Option<Blocker>) {
-        let hash = |blocker: Option<Blocker>| {
-            blocker.map_or(0, |it| hash_number(TradeNumber(!(number.0 << 1) ^ it as u64)))
-        };
-        self.add(Self {
-            trade_count: u64::from(new.is_some()).wrapping_sub(old.is_some().into()),
-            checksum: hash(new).wrapping_sub(hash(old)),
-        });
-    }
-
-    #[inline]
-    pub(super) fn add(&mut self, change: Self) {
-        self.trade_count = self.trade_count.wrapping_add(change.trade_count);
-        self.checksum = self.checksum.wrapping_add(change.checksum);
-    }
-}
 
 /// The entry of a shard's store at which the next close continues its sweep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +45,6 @@ pub(super) struct Outage {
 pub(super) struct BacklogMember {
     /// The purchases that wait for the member's cash.
     pub cash_queue: Queue<false>,
-    pub summary: BacklogSummary,
     /// A cache: the instruments of which the waiting sales may exceed the cover. It may have others.
     pub unverified: FixedBitSet,
     /// The next close reads the cover of all the member's positions that have waiting sales.
@@ -115,8 +86,8 @@ impl Backlog {
         self.shards.iter().map(BacklogShard::estimate_memory).chain(cash).sum()
     }
 
-    pub fn get_summary(&self, member: MemberId) -> BacklogSummary {
-        self.members.get(member.to_index()).map(|member| member.summary).unwrap_or_default()
+    pub fn count_member_trades(&self, member: MemberId) -> u64 {
+        self.edges.get_totals(member).trade_count.unsigned_abs()
     }
 
     /// Returns the sum of the cash amounts of the waiting trades of `member`.
@@ -199,7 +170,7 @@ impl Backlog {
                 let queue = &mut self.members[record.buyer().to_index()].cash_queue;
                 queue.remove(change.index, shard_index as u16, record.order());
             }
-            self.update_totals(shard_index, change);
+            self.edges.update(record, -1);
         }
         changes.iter().map(|change| change.record.to_trade(shard_index)).collect()
     }

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use kairn_protocol::{AssetId, MemberId};
 
-use super::{Backlog, BacklogSummary, Entry, NO_DEBIT};
+use super::{Backlog, Entry, NO_DEBIT};
 use crate::{
     Parallelism,
     close::{
@@ -86,7 +86,7 @@ impl Backlog {
         let may_settle = funding.is_readmission_enabled && funding.is_authorised[member.to_index()];
         let outage = state.outage.filter(|outage| {
             may_settle
-                && state.summary.trade_count >= outage.earlier_count + min_count as u64
+                && self.count_member_trades(member) >= outage.earlier_count + min_count as u64
                 && deficit <= purchases / MAX_DEFICIT_DIVISOR
         });
         let mut remaining = cover;
@@ -109,29 +109,23 @@ impl Backlog {
     ) {
         let parallelism = parallelism.limit_to(batch.count_trades() + self.count_trades());
         // Sums do not depend on the order in which the shards add to them.
-        let totals = (CashEdges::default(), vec![BacklogSummary::default(); self.members.len()]);
-        let totals = Mutex::new(totals);
+        let edges = Mutex::new(CashEdges::default());
         batch.add_waiting_trades(self.shards.iter_mut(), parallelism, |index, shard| {
             let moved = shard.extract_trades(|record, blocker| is_moved(index, record, blocker));
-            let (edges, summaries) = &mut *totals.lock().expect("no shard has panicked");
-            for (record, blocker) in moved.0.iter().zip(&moved.1) {
-                edges.update(record, 1);
-                let mut change = BacklogSummary::default();
-                change.update(record.number, Some(*blocker), None);
-                summaries[record.buyer().to_index()].add(change);
-                summaries[record.seller().to_index()].add(change);
-            }
+            let mut shard_edges = CashEdges::default();
+            moved.0.iter().for_each(|record| shard_edges.update(record, 1));
+            edges.lock().expect("no shard has panicked").add_edges(&shard_edges, 1);
             moved
         });
-        let (edges, summaries) = totals.into_inner().expect("no shard has panicked");
+        let edges = edges.into_inner().expect("no shard has panicked");
         self.edges.add_edges(&edges, -1);
         batch.edges.add_edges(&edges, 1);
         let shards = &self.shards;
         let is_stored =
             |entry: &Entry| shards[usize::from(entry.tag)].store.get_blocker(entry.index).is_some();
-        parallelism.map(self.members.iter_mut().zip(summaries), |(member, change)| {
-            member.summary.add(change);
-            if change.trade_count != 0 {
+        let members = iter_members(self.members.len()).zip(&mut self.members);
+        parallelism.map(members, |(id, member)| {
+            if edges.get_totals(id).purchases > 0 {
                 member.cash_queue.retain_entries(is_stored);
             }
         });

@@ -56,9 +56,12 @@ pub(super) fn drop_harmless_purchases(
         return;
     }
 
-    let candidates =
-        parallelism.map(&mut *solvers, |solver| solver.list_candidates(&short_members, slacks));
-    let plans = parallelism.map(short_members.iter().enumerate(), |(index, member)| {
+    let candidates = context.batch.map_shards(parallelism, &mut *solvers, |solver| {
+        solver.list_candidates(&short_members, slacks)
+    });
+    let get_size = |index: usize| list_totals(short_members[index])[0].trade_count as usize;
+    let members = short_members.iter().enumerate();
+    let plans = parallelism.map_largest_first(members, get_size, |(index, member)| {
         let parts = candidates
             .iter()
             .map(|(candidates, starts)| &candidates[starts[index]..starts[index + 1]]);
@@ -91,10 +94,10 @@ pub(super) fn drop_harmless_purchases(
             by_shard[candidate.id.shard as usize].push(candidate.id);
         }
     }
-    parallelism.map(solvers.iter_mut().zip(by_shard), |(solver, mut ids)| {
+    context.batch.map_shards(parallelism, solvers.iter_mut().zip(by_shard), |(solver, mut ids)| {
         ids.sort_unstable();
-        ids.iter().for_each(|id| solver.prefetch_item(*id));
-        for id in ids {
+        for (index, &id) in ids.iter().enumerate() {
+            solver.prefetch_ahead(&ids[index..]);
             // Another drop may have taken the slack of the buyer's securities.
             if solver.is_removable(id, solver.get_item(id)) {
                 solver.drop_item(id, State::Blocked(Blocker::Cash));
@@ -112,18 +115,19 @@ impl Solver<'_, '_> {
         slacks: &[i128],
     ) -> (Vec<Candidate>, Vec<usize>) {
         self.shards[0].group_loaded_purchases();
-        let (shard, mut candidates, mut starts) = (&self.shards[0], Vec::new(), vec![0]);
-        let iter_purchases = |buyer: &MemberId| {
-            let indexes = shard
-                .iter_purchases(*buyer)
-                .filter(|it| shard.states[*it as usize] == State::Selected);
-            indexes.map(|index| ItemId { shard: shard.index as u32, index })
-        };
-        let ids = buyers.iter().flat_map(iter_purchases);
-        ids.clone().for_each(|id| self.prefetch_item(id));
-        ids.for_each(|id| self.prefetch_slots(id));
+        let shard = &self.shards[0];
+        let (mut ids, mut starts) = (Vec::new(), vec![0]);
         for buyer in buyers {
-            for (id, item) in iter_purchases(buyer).map(|id| (id, self.get_item(id))) {
+            let indexes = shard.iter_purchases(*buyer);
+            let indexes = indexes.filter(|it| shard.states[*it as usize] == State::Selected);
+            ids.extend(indexes.map(|index| ItemId { shard: shard.index as u32, index }));
+            starts.push(ids.len());
+        }
+        let (mut candidates, mut start) = (Vec::with_capacity(ids.len()), 0);
+        for end in &mut starts[1..] {
+            for index in std::mem::replace(&mut start, *end)..*end {
+                self.prefetch_ahead(&ids[index..]);
+                let (id, item) = (ids[index], self.get_item(ids[index]));
                 if item.amount == 0 {
                     continue;
                 }
@@ -138,7 +142,7 @@ impl Solver<'_, '_> {
                         >= item.quantity.into(),
                 });
             }
-            starts.push(candidates.len());
+            *end = candidates.len();
         }
         self.visits += candidates.len() as u64;
         (candidates, starts)

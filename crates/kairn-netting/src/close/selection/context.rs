@@ -65,8 +65,7 @@ impl<'a> Context<'a> {
             roles[member] = if is_readmitted { Role::Candidate } else { Role::StaysOut };
         }
         let survivors = iter_members(roles.len()).filter(|member| {
-            roles[member.to_index()] == Role::Survivor
-                && backlog.get_summary(*member).trade_count > 0
+            roles[member.to_index()] == Role::Survivor && backlog.count_member_trades(*member) > 0
         });
         let survivors: Vec<_> = survivors.collect();
         let mut has_locked_waiting = vec![false; roles.len()];

@@ -74,12 +74,15 @@ pub(super) fn select_trades(
     on_step: &mut dyn FnMut(Step),
 ) -> (Work, SweepCursor) {
     let (activations, activation_visits) = context.list_cash_activations(parallelism);
-    let solvers =
-        parallelism.map(shards.chunks_mut(1).zip(&activations), |(shard, activations)| {
+    let solvers = context.batch.map_shards(
+        parallelism,
+        shards.chunks_mut(1).zip(&activations),
+        |(shard, activations)| {
             let mut solver = Solver::new(context, shard, None);
             let reservations = solver.resolve_securities(activations);
             (solver, reservations)
-        });
+        },
+    );
     let (mut solvers, reservations): (Vec<_>, Vec<_>) = solvers.into_iter().unzip();
     overdue::reserve_cash(&mut solvers, reservations, parallelism);
     on_step(Step::Securities);
@@ -91,7 +94,9 @@ pub(super) fn select_trades(
     }
     let slacks = sum_cash_slacks(context, &solvers);
     let has_cash_shortfall = !is_gridlock && slacks.iter().any(|slack| *slack < 0);
-    let results = parallelism.map(solvers, |solver| solver.into_result(has_cash_shortfall));
+    let results = context
+        .batch
+        .map_shards(parallelism, solvers, |solver| solver.into_result(has_cash_shortfall));
     let mut solver = join_shards(context, shards, slacks, &results);
     let is_covered = !is_gridlock && solver.remove_shortfalls();
     let sweep_cursor = solver.load_sweep();

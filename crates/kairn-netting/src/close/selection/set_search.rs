@@ -59,9 +59,17 @@ struct Search {
 impl Solver<'_, '_> {
     /// Searches from each blocked item, oldest and most valuable first, for about `visit_count` visits.
     pub fn select_sets(&mut self, visit_count: u64) {
-        let seeds = self.blocked_items.iter().filter(|id| self.may_be_funded(**id));
-        let mut seeds: Vec<_> =
-            seeds.map(|id| (self.context.get_priority(self.get_item(*id)), *id)).collect();
+        // Consecutive items mostly have one blocker.
+        let (mut seeds, mut last_answer) = (Vec::new(), None);
+        for (index, &id) in self.blocked_items.iter().enumerate() {
+            self.prefetch_ahead(&self.blocked_items[index..]);
+            let State::Blocked(blocker) = self.get_state(id) else { continue };
+            let (item, slot) = (self.get_item(id), get_debit_slot(id, self.get_item(id), blocker));
+            last_answer.take_if(|(last_slot, _)| *last_slot != slot);
+            if last_answer.get_or_insert_with(|| (slot, self.may_be_funded(slot))).1 {
+                seeds.push((self.context.get_priority(item), id));
+            }
+        }
         seeds.sort_unstable();
         seeds.dedup();
         let (mut search, visit_limit) = (Search::default(), self.visits + visit_count);
@@ -97,10 +105,8 @@ impl Solver<'_, '_> {
         self.blocked_items.extend(resales);
     }
 
-    /// Returns whether `id` is blocked, and some blocked trade would credit its blocker.
-    fn may_be_funded(&self, id: ItemId) -> bool {
-        let State::Blocked(blocker) = self.get_state(id) else { return false };
-        let slot = get_debit_slot(id, self.get_item(id), blocker);
+    /// Returns whether some blocked trade would credit `slot`.
+    fn may_be_funded(&self, slot: SlotId) -> bool {
         if slot.is_cash() || !self.get_lists(slot).receipts.is_empty() {
             return !self.get_lists(slot).receipts.is_empty();
         }

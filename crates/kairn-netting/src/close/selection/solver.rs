@@ -440,6 +440,13 @@ impl<'s, 'a> Solver<'s, 'a> {
         self.get_shard(id.shard).prefetch_item(id.index);
     }
 
+    /// For a loop that reads each item with its slots: `ids` are the current item and the later ones.
+    #[inline]
+    pub fn prefetch_ahead(&self, ids: &[ItemId]) {
+        ids.get(4 * PREFETCH_DISTANCE).inspect(|id| self.prefetch_item(**id));
+        ids.get(2 * PREFETCH_DISTANCE).inspect(|id| self.prefetch_slots(**id));
+    }
+
     #[inline]
     pub fn prefetch_slots(&self, id: ItemId) {
         let (shard, item) = (self.get_shard(id.shard), self.get_item(id));

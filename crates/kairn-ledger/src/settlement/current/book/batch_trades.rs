@@ -1,9 +1,16 @@
 //! Which trades one unsettled batch accepted, and which of them, and of earlier ones, are in it.
 
+use std::ops::Range;
+
 use kairn_protocol::{AssetId, BatchId, MemberId, RollReason, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::trade_map::TradeMap;
+
+/// [`BatchTrades::split_numbers`] cuts the numbers at multiples of this.
+const WINDOW_LENGTH: u64 = 1 << 16;
+/// It returns at most this many ranges of earlier trades, and as many of the batch's own.
+const MAX_RANGE_COUNT: usize = 32;
 
 /// Why a trade is not eligible. If several causes apply, the first one here counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,12 +126,49 @@ impl BatchTrades {
         self.causes.get(index as usize)?.is_none().then(|| self.accepted[index as usize])
     }
 
-    /// Returns the trades that the batch accepted and that are not in it, in ascending order.
-    pub fn iter_omitted(&self) -> impl Iterator<Item = (TradeNumber, TradeLocator, ParkingCause)> {
-        (0..).zip(&self.causes).filter_map(|(index, cause)| {
-            let cause = (*cause)?;
-            Some((TradeNumber::new(self.batch_id, index), self.accepted[index as usize], cause))
-        })
+    /// Returns ascending ranges that contain every trade of [`Self::visit_listed`], for several threads.
+    pub fn split_numbers(&self) -> Vec<Range<TradeNumber>> {
+        let find_window = |first| {
+            let (number, _) = self.earlier.iter_from(TradeNumber(first)).next()?;
+            Some(number.0 - number.0 % WINDOW_LENGTH)
+        };
+        let earlier = std::iter::successors(find_window(0), |it| find_window(it + WINDOW_LENGTH));
+        let first = TradeNumber::new(self.batch_id, 0).0;
+        let own = (first..first + self.causes.len() as u64).step_by(WINDOW_LENGTH as usize);
+        let mut ranges = Vec::new();
+        for starts in [Vec::from_iter(earlier), Vec::from_iter(own)] {
+            let groups = starts.chunks(starts.len().div_ceil(MAX_RANGE_COUNT).max(1));
+            ranges.extend(
+                groups.map(|it| TradeNumber(it[0])..TradeNumber(it[it.len() - 1] + WINDOW_LENGTH)),
+            );
+        }
+        ranges
+    }
+
+    /// Visits, in ascending order, the earlier trades that are in this batch, and its own that are not, with
+    /// their causes. `numbers` is one of [`Self::split_numbers`].
+    #[inline]
+    pub fn visit_listed(
+        &self,
+        numbers: Range<TradeNumber>,
+        mut visit: impl FnMut(TradeNumber, TradeLocator, Option<ParkingCause>),
+    ) {
+        if numbers.start.batch_id() < self.batch_id {
+            let trades = self.earlier.iter_from(numbers.start).take_while(|it| it.0 < numbers.end);
+            return trades.for_each(|(number, trade)| visit(number, *trade, None));
+        }
+        let start = numbers.start.index_in_batch() as usize;
+        let end = self.causes.len().min(start + (numbers.end.0 - numbers.start.0) as usize);
+        for (first_index, causes) in (start..).step_by(64).zip(self.causes[start..end].chunks(64)) {
+            // Few trades are omitted, and which ones is unpredictable.
+            let mut bits = causes.iter().rfold(0, |bits, it| bits << 1 | u64::from(it.is_some()));
+            while bits != 0 {
+                let index = first_index + bits.trailing_zeros() as usize;
+                let number = TradeNumber::new(self.batch_id, index as u32);
+                visit(number, self.accepted[index], self.causes[index]);
+                bits &= bits - 1;
+            }
+        }
     }
 
     /// Returns the trades in this batch that an earlier batch accepted, in ascending order.

@@ -163,7 +163,7 @@ impl Book {
             let parked = self.parked_totals.get(member.to_index()).copied().unwrap_or_default();
             MemberBacklog {
                 member,
-                trade_count: self.backlog.get_summary(member).trade_count + parked.trade_count,
+                trade_count: self.backlog.count_member_trades(member) + parked.trade_count,
                 value: self.backlog.sum_amounts(member) + parked.value,
             }
         });

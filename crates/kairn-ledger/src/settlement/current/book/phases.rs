@@ -3,11 +3,11 @@
 use kairn_netting::{
     Cover, Parallelism,
     close::{
-        CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch, close_covered_batch,
-        compute_cash_calls,
+        ByMember, CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
+        close_covered_batch, compute_cash_calls, compute_positions,
     },
 };
-use kairn_protocol::{AssetId, BatchId, MemberId, TradeNumber, prefetch_line};
+use kairn_protocol::{AssetId, BatchId, MemberId, Position, TradeNumber, prefetch_line};
 
 use super::{BatchTrades, Book};
 use crate::{
@@ -21,11 +21,9 @@ impl Book {
         self.collector.count_trades() + frozen.sum::<usize>() + self.backlog.count_trades()
     }
 
-    /// Freezes the collecting batch, and returns it with each member's cash figures.
-    pub fn freeze_batch(
-        &mut self,
-        parallelism: Parallelism,
-    ) -> (&BatchTrades, &FrozenBatch, Vec<CashCall>) {
+    /// Completes the collecting batch, and returns each member's cash figures. The book must not change
+    /// between this and [`Self::freeze_batch`].
+    pub fn prepare_calls(&mut self) -> Vec<CashCall> {
         self.update_backlog();
         if std::mem::take(&mut self.is_scan_due) {
             let parked = self.parked.iter().map(|(_, parked)| *parked);
@@ -33,6 +31,20 @@ impl Book {
                 parked.filter(|it| self.find_parking_cause(it).is_none()).collect();
             eligible.into_iter().for_each(|parked| self.update_trade(parked));
         }
+        let earlier: Vec<_> = self.frozen.iter().map(|(_, batch)| batch).collect();
+        compute_cash_calls(&self.collector, self.is_available.len(), &self.backlog, &earlier)
+    }
+
+    pub fn get_collecting_trades(&self) -> &BatchTrades {
+        &self.collecting
+    }
+
+    /// Returns the positions of the collecting batch in instruments, by shard.
+    pub fn compute_positions(&self, parallelism: Parallelism) -> Vec<ByMember<Position>> {
+        compute_positions(&self.collector, parallelism)
+    }
+
+    pub fn freeze_batch(&mut self, parallelism: Parallelism) {
         let batch_id = self.collecting.batch_id;
         let (next_trades, next_collector) =
             (self.collecting.create_successor(), self.collector.create_successor());
@@ -42,10 +54,7 @@ impl Book {
             self.is_available.len(),
             parallelism,
         );
-        let earlier: Vec<_> = self.frozen.iter().map(|(_, batch)| batch).collect();
-        let calls = compute_cash_calls(&batch, &self.backlog, &earlier);
-        let (trades, batch) = self.frozen.push_back_mut((trades, batch));
-        (trades, batch, calls)
+        self.frozen.push_back((trades, batch));
     }
 
     /// Returns the oldest frozen batch.
@@ -106,8 +115,9 @@ impl Book {
         parallelism: Parallelism,
     ) -> FinalTotals {
         let (_, batch) = self.get_funding_batch();
-        let shards = parallelism
-            .map(0..SHARD_COUNT, |shard| close.group_settled(shard, batch, &self.backlog));
+        let shards = batch.map_shards(parallelism, 0..SHARD_COUNT, |shard| {
+            close.group_settled(shard, batch, &self.backlog)
+        });
         let mut totals = map_members(parallelism, 0..batch.member_count(), |submitter, _| {
             shards.iter().for_each(|shard| prefetch_line(shard.get(submitter), 0));
             let mut row = Vec::new();

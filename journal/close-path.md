@@ -1,0 +1,49 @@
+# The path from the close of a batch to its finality
+
+## Problem
+
+On separate machines, `market` at 40,000/s had a finality p99 of 268 to 370 ms, against a target of 250 and a limit near 65 ([market-rules-6.md](market-rules-6.md)). `Freeze` took 38 to 54 ms, the close 71 to 124,
+and the members' verification 46 to 77. At 500,000/s the close stopped `Settlement` for 1.5 s.
+
+## Method
+
+`kairn replay --workload market --batches-only`, without LTO, on a 32-core host that was shared with compilers (load 30 to 45). Temporary marks gave the time until each entry's events were published, and `perf`
+gave the processor time between the marks. Equal work varied by a third, so versions alternated. Unless a section says otherwise, each change left the settled value of every batch as it was.
+
+## `Freeze`
+
+A profile of the first version, on 4 cores at 400,000 trades and on 8 cores at 10 million:
+
+| Processor time, ms | 400,000 | 10 million |
+|---|--:|--:|
+| Sorting the trades into slots, which only the close needs | 27 | 1,090 |
+| Listing the late and the omitted trades, on one thread | 4 | 77 |
+| Grouping, encoding and hashing the positions | 20 | 90 |
+
+The plan was to net the batch while it collects. But a call lists every position, and 400,000 trades of `market` have about as many, so a running net would save only the netting, and not the encoding. It would also cost every
+trade two cache misses, or a background job that a withdrawal can invalidate. The profile showed that most of `Freeze` was not netting at all. So the calls now leave first:
+
+- **Positions come straight from the collector.** A bitmap of (member, instrument) with ranks numbers a shard's positions in the order of the calls. It needs no sort, and two sequential passes.
+- **The trades are sorted, and the members' digests finished, after the calls are published,** while the members answer. The sort uses the same bitmap, and moves each trade once instead of reading it through two indexes.
+- **The lists are built in ranges of numbers,** in parallel. The statements use the same code.
+
+## The close
+
+| Option | Gain by itself, in processor time at 400,000 trades |
+|---|---|
+| Encoding transfers and balances without a branch on each varint's length, and copying the sets of numbers | 11 to 6 ms |
+| Merging the late and omitted trades, which are in order, instead of sorting them with the changes | 8.3 to 5.9 ms of sorting, and 2.4 ms that were serial |
+| Removing the netting library's own checksum of the backlog, which no statement used | 3.5 to 1.4 ms, and 2.4 ms of serial work after `Settle` |
+| Asking once for each position, not for each trade, whether a waiting trade could fund it | 5.3 to 3.6 ms |
+| Counting legs with one table of pairs, during funding | 8.2 to 1.4 ms |
+| Starting the largest shards and members first | Not separated from the noise |
+
+**Netting's pool has all the cores.** It had half, to protect acknowledgements, but its threads already have a lower priority.
+
+| Wall time on 4 cores, ms; median of batches 5 to 8, two runs | Before | After |
+|---|--:|--:|
+| `Freeze` until the calls are published | 18.5, 22.2 | 11.0, 8.5 |
+| The rest of `Freeze` | | 7.3, 6.5 |
+| `CloseFunding` until the signature | 47.7, 52.5 | 36.7, 29.7 |
+| After the signature | 5.0, 5.3 | 2.5, 2.2 |
+| After `Settle` | 23.1, 31.8 | 19.0, 15.5 |
