@@ -7,7 +7,7 @@ A million trades a second need each serial stage at about 0.5 µs.
 
 ## Method
 
-`cargo run --release -p kairn-storage --example measure_stages -- DIRECTORY 1000000 2000 3` applies a signed log with the shape of `market`: 320 members, a group of each
+`cargo run --release -p kairn-storage --example measure_stages -- DIRECTORY 1000000 2000 3 320 10` applies a signed log with the shape of `market`: 320 members, a group of each
 every 10 ms, and 70% of the second submissions by number. Each stage has its own thread, so the rows cross cores as on a replica, and the index is the real one. It reads each thread's
 processor time. The host was a shared AMD EPYC with AVX-512, at load averages of 25 to 50, and the builds had no LTO. Figures are ns a trade, as the range of the second batch in three repeats.
 

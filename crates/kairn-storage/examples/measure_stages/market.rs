@@ -6,12 +6,9 @@ use kairn_protocol::*;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-const MEMBER_COUNT: usize = 320;
 const INSTRUMENT_COUNT: u32 = 60_000;
 const TRADE_DATE: TradeDate = TradeDate(20_000);
 const ID_ALPHABET: &[u8; 36] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
-/// There is one entry a millisecond, and a member has a group in every tenth.
-const GROUP_INTERVAL_MS: u64 = 10;
 /// A second submission that lags by more is a match by number.
 const EVENT_DELAY_MS: u64 = 60;
 
@@ -42,6 +39,9 @@ struct DueWork {
 
 pub struct Market {
     rng: ChaCha8Rng,
+    member_count: usize,
+    /// The time between two groups of a member.
+    group_interval_ms: u64,
     network_id: NetworkId,
     /// The key and the next sequence of each stream.
     streams: BTreeMap<(Principal, bool), (SecretKey, u64)>,
@@ -53,14 +53,16 @@ pub struct Market {
 }
 
 impl Market {
-    pub fn new(network_id: NetworkId) -> Self {
+    pub fn new(network_id: NetworkId, member_count: usize, group_interval_ms: u64) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(1),
+            member_count,
+            group_interval_ms,
             network_id,
             streams: BTreeMap::new(),
             time_ms: 0,
             next_number: TradeNumber::new(BatchId::FIRST, 0),
-            first_rows: vec![Vec::new(); MEMBER_COUNT],
+            first_rows: vec![Vec::new(); member_count],
             due_work: BTreeMap::new(),
         }
     }
@@ -78,9 +80,9 @@ impl Market {
 
     /// Returns the entries that admit the members and list the instruments.
     pub fn generate_set_up(&mut self) -> Vec<Entry> {
-        let members = (0..MEMBER_COUNT as u16).map(MemberId);
+        let members = (0..self.member_count as u16).map(MemberId);
         let admissions = members.clone().map(|member| MemberAdmission {
-            bic: format!("KAIRDEFF{:03}", member.0),
+            bic: format!("KAIRDEFF{:03X}", member.0),
             key: derive_key(Principal::Member(member)).public_key(),
             recovery_key: derive_key(Principal::Recovery(member)).public_key(),
         });
@@ -114,8 +116,8 @@ impl Market {
         self.time_ms += 1;
         (0..trade_count).for_each(|_| self.draw_trade());
         let mut commands = Vec::new();
-        let first_index = (self.time_ms % GROUP_INTERVAL_MS) as u16;
-        let indexes = (first_index..MEMBER_COUNT as u16).step_by(GROUP_INTERVAL_MS as usize);
+        let first_index = (self.time_ms % self.group_interval_ms) as u16;
+        let indexes = (first_index..self.member_count as u16).step_by(self.group_interval_ms as usize);
         for member in indexes.map(MemberId) {
             let DueWork { second_rows, instructions } =
                 self.due_work.remove(&(self.time_ms, member)).unwrap_or_default();
@@ -143,7 +145,7 @@ impl Market {
 
     /// Member 0 is a party to 30% of the trades.
     fn draw_member(&mut self) -> MemberId {
-        let index = (self.rng.random::<f64>().powi(2) * MEMBER_COUNT as f64) as u16;
+        let index = (self.rng.random::<f64>().powi(2) * self.member_count as f64) as u16;
         MemberId(if self.rng.random_bool(0.11) { 0 } else { index })
     }
 
@@ -197,9 +199,9 @@ impl Market {
 
     /// Returns the work of the member's first group after `delay_ms`.
     fn get_due_work(&mut self, member: MemberId, delay_ms: u64) -> &mut DueWork {
-        let phase_ms = u64::from(member.0) % GROUP_INTERVAL_MS;
-        let time_ms = (self.time_ms + delay_ms + GROUP_INTERVAL_MS - phase_ms)
-            .next_multiple_of(GROUP_INTERVAL_MS);
-        self.due_work.entry((time_ms + phase_ms - GROUP_INTERVAL_MS, member)).or_default()
+        let phase_ms = u64::from(member.0) % self.group_interval_ms;
+        let time_ms = (self.time_ms + delay_ms + self.group_interval_ms - phase_ms)
+            .next_multiple_of(self.group_interval_ms);
+        self.due_work.entry((time_ms + phase_ms - self.group_interval_ms, member)).or_default()
     }
 }
