@@ -16,3 +16,9 @@ processor time. The host was a shared AMD EPYC with AVX-512, at load averages of
 | Change | Stage | Before | After |
 |---|---|--:|--:|
 | Rows by kind, no atomic operation for a new trade, pages by hash, a hand-written codec of results (measured together) | `Admission` | 456-492 | 214-256 |
+| Prefetches run up to three commands ahead; members' keys and sequences are in vectors; short results are inline | `Admission` | 295-348 | 278-309 |
+| | the same, with 950 members at 200,000/s and a group every 20 ms | 636-765 | 292-516 |
+| The same prefetches, and the collector finds a trade of the newest batch in a vector | `Settlement` | 454-619 | 349-447 |
+| | the same, with 950 members | 713-912 | 384-631 |
+
+The two builds of a row ran side by side. The load differs between rows, so only the figures within a row are comparable.

@@ -30,7 +30,7 @@ pub struct AdmittedEntry(pub(crate) AdmittedBody);
 impl AdmittedEntry {
     /// Returns the number of trade rows, as a measure of the entry's size in a queue.
     pub fn count_trades(&self) -> usize {
-        let row_counts = self.iter_admitted_rows().map(|rows| rows.results.len());
+        let row_counts = self.iter_admitted_rows().map(|rows| rows.group.count_rows());
         self.iter_groups().map(|group| group.rows.len()).chain(row_counts).sum()
     }
 
@@ -46,12 +46,7 @@ impl AdmittedEntry {
 
     /// Returns the submitter of each group with a row whose answer the member's node completes from its books.
     pub fn iter_waiting_submitters(&self) -> impl Iterator<Item = MemberId> {
-        use kairn_protocol::TradeRejection::{ConflictingTerms, DateOutsideWindow};
-        let needs_books = |result: &RowResult| {
-            matches!(result, RowResult::Rejected(ConflictingTerms | DateOutsideWindow))
-        };
-        let groups = self.iter_admitted_rows().filter(move |it| it.results.iter().any(needs_books));
-        groups.map(|group| group.submitter)
+        self.iter_admitted_rows().filter(|it| it.needs_books).map(|it| it.submitter)
     }
 
     /// Returns the signer of each command that consumed its sequence or repeated one. Other entries have none.
@@ -251,8 +246,8 @@ pub(crate) enum RoutedInstruction {
 pub(crate) struct AdmittedRows {
     pub submitter: MemberId,
     pub group: PreparedRowGroup,
-    /// One for each row.
-    pub results: Vec<RowResult>,
+    /// Whether [`Self::needs_books`] holds for any row.
+    pub needs_books: bool,
     /// The number of the first accepted row. The others follow it.
     pub first_number: TradeNumber,
     /// For each accepted row: its index in [`PreparedRowGroup::terms_rows`], and whether it is unmatched.
@@ -268,6 +263,13 @@ pub(crate) struct AcceptedRow<'a> {
 }
 
 impl AdmittedRows {
+    /// Returns whether the member's node completes the answer for a row with `result` from its books.
+    #[inline]
+    pub fn needs_books(result: &RowResult) -> bool {
+        use kairn_protocol::TradeRejection::{ConflictingTerms, DateOutsideWindow};
+        matches!(result, RowResult::Rejected(ConflictingTerms | DateOutsideWindow))
+    }
+
     #[inline]
     pub fn iter_accepted(&self) -> impl Iterator<Item = AcceptedRow<'_>> {
         let numbers = (self.first_number.0..).map(TradeNumber);

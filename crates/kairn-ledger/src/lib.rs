@@ -21,6 +21,7 @@ mod book_change;
 mod directory;
 mod index_keys;
 mod ledger;
+mod lookahead;
 mod member_table;
 mod memory_index;
 mod parameters;

@@ -106,15 +106,6 @@ impl PreparedCommand {
         }
     }
 
-    /// Starts to load what `Admission` reads first.
-    #[inline]
-    pub fn prefetch_payload(&self) {
-        kairn_protocol::prefetch_line(&self.signed.payload, 0);
-        if let Ok(Payload::Rows(group)) = &self.payload {
-            group.prefetch_rows();
-        }
-    }
-
     /// Verifies the signature again only if it was not checked against `expected_key`.
     pub fn is_signed_by(&self, expected_key: PublicKey, rules: Rules) -> bool {
         match self.signature_status {

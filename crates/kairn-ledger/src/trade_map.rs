@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 use hashbrown::HashMap;
-use kairn_protocol::{TradeNumber, decode_next, encode_into, prefetch_line};
+use kairn_protocol::{TradeNumber, decode_next, encode_into, prefetch_line, prefetch_start};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::snapshot::{PageIdentity, SnapshotReader, SnapshotWriter};
@@ -84,6 +84,7 @@ impl<T> Page<T> {
             self.ranked_count = word_index + 1;
         }
         let is_new = if word_index + 1 == self.ranked_count && self.words[word_index] < bit {
+            prefetch_start(self.values.spare_capacity_mut().get(16..17).unwrap_or_default());
             self.values.push(Some(value));
             true
         } else {

@@ -27,6 +27,12 @@ impl Default for BlockHasher {
 }
 
 impl BlockHasher {
+    /// Starts to load what the next [`Self::add_trade`] writes.
+    #[inline(always)]
+    pub fn prefetch_end(&self) {
+        [0, 64, 128].into_iter().for_each(|it| prefetch_line(&self.block, self.block.len() + it));
+    }
+
     /// Adds a trade as one of its parties sees it; see [`crate::StatementExtension::trades_digest`].
     #[inline(always)]
     pub fn add_trade(
@@ -38,8 +44,8 @@ impl BlockHasher {
     ) {
         const FIELD_BYTES: usize = 34;
         let (start, id_length) = (self.block.len(), trade_id.as_bytes().len());
-        // The hashers of hundreds of members do not fit the cache, and take their trades in turn.
-        [128, 192].into_iter().for_each(|offset| prefetch_line(&self.block, start + offset));
+        // A member with many trades in one group passes what `prefetch_end` has loaded.
+        [192, 256].into_iter().for_each(|offset| prefetch_line(&self.block, start + offset));
         self.block.extend_from_slice(&[0; FIELD_BYTES + MAX_TRADE_ID_BYTES]);
         let record = &mut self.block[start..][..FIELD_BYTES + MAX_TRADE_ID_BYTES];
         record[..8].copy_from_slice(&number.0.to_le_bytes());

@@ -62,7 +62,7 @@ pub use merkle::*;
 pub use names::*;
 pub use optional_terms::*;
 pub use outcome::*;
-pub use prefetch::{prefetch_line, prefetch_start};
+pub use prefetch::{prefetch_line, prefetch_start, prefetch_value};
 pub use query::*;
 pub use row_decoder::{decode_short_varint, read_varint_pair};
 pub use row_group::{Row, RowGroup, TermsRow};

@@ -27,5 +27,19 @@ pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
 #[inline(always)]
 pub fn prefetch_start<T>(slice: &[T]) {
     const MAX_BYTES: usize = 4096;
-    (0..size_of_val(slice).min(MAX_BYTES)).step_by(64).for_each(|it| prefetch_offset(slice, it));
+    let byte_count = size_of_val(slice).min(MAX_BYTES);
+    let mut offset = 0;
+    while offset < byte_count {
+        prefetch_offset(slice, offset);
+        offset += 64;
+    }
+    if byte_count > 0 {
+        prefetch_offset(slice, byte_count - 1);
+    }
+}
+
+/// Starts to load all of a small `value`.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    prefetch_start(std::slice::from_ref(value));
 }

@@ -1,7 +1,8 @@
 //! The final result of each row of a [`crate::RowGroup`].
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::{
     DecodeError, TradeNumber, TradeRejection, decode_next, encode_into,
@@ -84,7 +85,30 @@ impl EncodedResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowResults {
     pub first_number: TradeNumber,
-    results: Bytes,
+    results: ResultBytes,
+}
+
+/// Three threads get a copy. For a small group, an allocation or a shared reference count would cost each a cache miss.
+#[derive(Debug, PartialEq, Eq)]
+struct ResultBytes(SmallVec<[u8; 36]>);
+
+impl Clone for ResultBytes {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl Serialize for ResultBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for ResultBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(SmallVec::from_slice(&Bytes::deserialize(deserializer)?)))
+    }
 }
 
 impl RowResults {
@@ -111,14 +135,14 @@ impl RowResults {
             };
             encoded.encode_fast(&mut bytes);
         }
-        Self { first_number, results: bytes.into() }
+        Self { first_number, results: ResultBytes(SmallVec::from_slice(&bytes)) }
     }
 
     /// Returns one result per row, in order. An error ends the iteration.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Result<RowResult, DecodeError>> {
         let (mut next_number, mut last_duplicate) = (self.first_number.0, self.first_number.0);
-        let mut input = &self.results[..];
+        let mut input = &self.results.0[..];
         std::iter::from_fn(
             #[inline(always)]
             move || {

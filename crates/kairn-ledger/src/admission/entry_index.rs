@@ -1,7 +1,7 @@
 //! The part of the trade-id index that one entry reads and extends.
 
 use hashbrown::HashMap;
-use kairn_protocol::{LogIndex, MemberId, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{LogIndex, MemberId, TradeDate, TradeKey, TradeRecord, prefetch_start};
 
 use crate::{
     index_keys::{compute_party_key, is_party},
@@ -129,6 +129,7 @@ impl EntryIndex {
     fn insert_record(&mut self, lookup_index: u32, record: TradeRecord) {
         let (trade_date, key) = self.lookups[lookup_index as usize];
         self.records[lookup_index as usize] = Some(record);
+        prefetch_start(self.new_records.spare_capacity_mut().get(12..13).unwrap_or_default());
         self.new_records.push((trade_date, key, record));
     }
 }

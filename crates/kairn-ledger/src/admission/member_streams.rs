@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Command, CommandStream, MemberId, NodeEpoch, Outcome, Principal, Receipt, Refusal, Rejection,
-    RowResults,
+    RowResults, prefetch_line,
 };
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     admitted::{AdmittedRows, Effect},
+    lookahead::PrefetchStep,
     prepare::{Payload, PreparedCommand},
 };
 
@@ -91,6 +92,24 @@ impl Admission {
         })
     }
 
+    /// Starts to load what `command` needs, if it is a trade group.
+    #[inline(always)]
+    pub(super) fn prefetch_group(
+        &self,
+        command: &PreparedCommand,
+        index: &EntryIndex,
+        step: PrefetchStep,
+    ) {
+        if let (Some(intake), Principal::Member(member), Ok(Payload::Rows(group))) =
+            (&self.intake, command.signed.signer, &command.payload)
+        {
+            if let PrefetchStep::Pointees = step {
+                prefetch_line(&command.signed.payload, 0);
+            }
+            intake.prefetch_group(member, group, index, step);
+        }
+    }
+
     /// Applies the next command of the member's trade stream.
     pub(super) fn apply_trade_command(
         &mut self,
@@ -131,8 +150,8 @@ impl Admission {
             directory: &self.directory,
         };
         let intake = self.intake.as_mut().expect("rules 6 have an intake");
-        let rows = intake.admit_rows(rules, group, index);
+        let (results, rows) = intake.admit_rows(rules, group, index);
         self.add_accepted_trades(rows.accepted.len() as u32);
-        Ok((RowResults::new(first_number, &rows.results), rows))
+        Ok((RowResults::new(first_number, &results), rows))
     }
 }

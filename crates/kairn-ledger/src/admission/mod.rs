@@ -23,7 +23,7 @@ use kairn_protocol::{
     Agreement, Capability, CertificateChain, Command, CommandStream, Genesis, HistoryEpoch,
     HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome, PipelineState,
     Principal, Receipt, Rejection, RequestVersion, Rules, TradeDate, TradeKey, TradeNumber,
-    TradeRecord, prefetch_start,
+    TradeRecord,
 };
 
 pub use self::intake::ExpectedMatches;
@@ -40,6 +40,7 @@ use self::{
 use crate::{
     Directory, InvalidGenesis,
     admitted::{Action, AdmittedBody, AdmittedCommand, AdmittedEntry, Effect, Reply},
+    lookahead::apply_commands,
     member_table::iter_member_ids,
     prepare::{Payload, PreparedBody, PreparedCommand, PreparedEntry},
     snapshot::{PageInput, PageOutput, Sections, SnapshotReader, SnapshotWriter},
@@ -126,24 +127,27 @@ impl Admission {
         let mut index = EntryIndex::new(log_index, prepared.lookups, matches);
         let body = match prepared.body {
             PreparedBody::Commands(commands) => {
-                prefetch_start(&commands);
                 if self.get_active_rules().has(Capability::PartyScopedIds) {
                     index
                         .load_party_records((&commands, &prepared.lookup_parties), find_records)?;
                 }
                 let mut admitted = Vec::with_capacity(commands.len());
                 replies.reserve(commands.len());
-                let (mut commands, mut index_in_entry) = (commands.into_iter(), 0);
-                while let Some(command) = commands.next() {
-                    commands.as_slice().first().inspect(|next| next.prefetch_payload());
-                    admitted.extend(self.apply_command(
-                        index_in_entry,
-                        command,
-                        &mut index,
-                        &mut replies,
-                    ));
-                    index_in_entry += 1;
-                }
+                let mut index_in_entry = 0;
+                apply_commands(
+                    &mut (&mut *self, &mut index),
+                    commands,
+                    |(admission, index), it, step| admission.prefetch_group(it, index, step),
+                    |(admission, index), it| {
+                        admitted.extend(admission.apply_command(
+                            index_in_entry,
+                            it,
+                            index,
+                            &mut replies,
+                        ));
+                        index_in_entry += 1;
+                    },
+                );
                 Some(AdmittedBody::Commands(admitted))
             }
             PreparedBody::Freeze { .. } | PreparedBody::CloseFunding { .. } if self.is_paused() => {
@@ -474,7 +478,7 @@ impl Admission {
         writer.write_value(&self.directory)?;
         writer.write_value(&(&self.pipeline, &self.index_checksums, self.accepted_trade_count))?;
         writer.write_items(&self.legacy.exposures)?;
-        writer.write_items(&self.signers.0)?;
+        writer.write_items(self.signers.signers())?;
         writer.write_sections()?;
         self.intake.iter().try_for_each(|intake| intake.write_snapshot(&mut writer))
     }
@@ -490,7 +494,7 @@ impl Admission {
         let mut directory: Directory = reader.read_value()?;
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
         let exposures = reader.collect_items::<Arc<Exposure>, Vec<_>>()?;
-        let signers = Signers(reader.collect_items::<(Principal, Arc<_>), _>()?);
+        let signers = Signers::new(reader.collect_items::<(Principal, Arc<_>), _>()?);
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
         let admission = Self {

@@ -9,7 +9,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::legacy::StoredAcks;
-use crate::{Directory, prepare::PreparedCommand, sequence_window::SequenceWindow};
+use crate::{
+    Directory, member_table::get_or_extend, prepare::PreparedCommand,
+    sequence_window::SequenceWindow,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum StoredResult {
@@ -39,9 +42,31 @@ pub(super) struct Signer {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Signers(pub BTreeMap<Principal, Arc<Signer>>);
+pub(super) struct Signers {
+    signers: BTreeMap<Principal, Arc<Signer>>,
+    /// By member: a copy of the next sequence in `signers`, which each trade group reads.
+    member_sequences: Vec<Option<u64>>,
+}
 
 impl Signers {
+    pub fn new(signers: BTreeMap<Principal, Arc<Signer>>) -> Self {
+        let principals = Vec::from_iter(signers.keys().copied());
+        let mut signers = Self { signers, member_sequences: Vec::new() };
+        principals.into_iter().for_each(|principal| signers.copy_next_sequence(principal));
+        signers
+    }
+
+    pub fn signers(&self) -> &BTreeMap<Principal, Arc<Signer>> {
+        &self.signers
+    }
+
+    fn copy_next_sequence(&mut self, principal: Principal) {
+        if let Principal::Member(member) = principal {
+            let sequence = self.signers[&principal].results.get_next_sequence();
+            *get_or_extend(&mut self.member_sequences, member) = Some(sequence);
+        }
+    }
+
     /// Returns the stored result of a repeated command, or `None` for a new one that may apply.
     pub fn authenticate(
         &self,
@@ -50,7 +75,7 @@ impl Signers {
         rules: Rules,
     ) -> Result<Option<&StoredResult>, Rejection> {
         let (principal, sequence) = (command.signed.signer, command.signed.sequence);
-        let signer = self.0.get(&principal);
+        let signer = self.signers.get(&principal);
         let stored = signer.and_then(|signer| signer.results.get(sequence));
         let repeated = stored.filter(|(digest, _)| *digest == command.digest);
         self.check_signature(command, directory, rules, repeated.is_some())?;
@@ -92,7 +117,7 @@ impl Signers {
     ) -> Result<(), Rejection> {
         let principal = command.signed.signer;
         let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
-        let get_previous_key = || self.0.get(&principal)?.previous_key.filter(|_| is_repeat);
+        let get_previous_key = || self.signers.get(&principal)?.previous_key.filter(|_| is_repeat);
         let is_authentic = command.is_signed_by(key, rules)
             || get_previous_key().is_some_and(|key| command.is_signed_by(key, rules));
         if is_authentic { Ok(()) } else { Err(Rejection::InvalidSignature) }
@@ -106,6 +131,7 @@ impl Signers {
         result: StoredResult,
     ) {
         self.get_signer_mut(principal).results.insert(sequence, (digest, result));
+        self.copy_next_sequence(principal);
     }
 
     pub fn fence_sequences(&mut self, principal: Principal, sequence: u64) {
@@ -117,10 +143,14 @@ impl Signers {
     }
 
     pub fn get_next_sequence(&self, principal: Principal) -> u64 {
-        self.0.get(&principal).map_or(1, |signer| signer.results.get_next_sequence())
+        let sequence = match principal {
+            Principal::Member(it) => self.member_sequences.get(it.to_index()).copied().flatten(),
+            _ => self.signers.get(&principal).map(|signer| signer.results.get_next_sequence()),
+        };
+        sequence.unwrap_or(1)
     }
 
     fn get_signer_mut(&mut self, principal: Principal) -> &mut Signer {
-        Arc::make_mut(self.0.entry(principal).or_default())
+        Arc::make_mut(self.signers.entry(principal).or_default())
     }
 }

@@ -17,7 +17,7 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::replicas::Replica;
-use crate::validate_parameters;
+use crate::{member_table::iter_member_ids, validate_parameters};
 
 /// A [`Genesis`] with which no network can run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +49,9 @@ pub struct Directory {
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
+    /// A cache of the members' items of `keys`, by member.
+    #[serde(skip)]
+    member_keys: OnceLock<Vec<Option<PublicKey>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +103,7 @@ impl Directory {
             rules_versions: BTreeMap::new(),
             gateways: BTreeMap::new(),
             names_digest: OnceLock::new(),
+            member_keys: OnceLock::new(),
         };
         match genesis.rules_version {
             0 => return Err(InvalidGenesis("rules_version must be at least 1".to_owned())),
@@ -138,7 +142,13 @@ impl Directory {
     }
 
     pub fn get_key(&self, principal: Principal) -> Option<PublicKey> {
-        self.keys.get(&principal).copied()
+        let find_key = |principal| self.keys.get(&principal).copied();
+        let Principal::Member(member) = principal else { return find_key(principal) };
+        let list_keys = || {
+            let members = iter_member_ids().take(self.members.len());
+            members.map(|member| find_key(Principal::Member(member))).collect()
+        };
+        *self.member_keys.get_or_init(list_keys).get(member.to_index())?
     }
 
     #[inline]

@@ -153,12 +153,14 @@ impl Directory {
     }
 
     pub(super) fn remove_key(&mut self, principal: Principal) {
+        self.member_keys.take();
         if let Some(key) = self.keys.remove(&principal) {
             self.principals.remove(&key);
         }
     }
 
     fn insert_key(&mut self, principal: Principal, key: PublicKey) {
+        self.member_keys.take();
         if let Some(previous_key) = self.keys.insert(principal, key) {
             self.principals.remove(&previous_key);
         }

@@ -1,7 +1,7 @@
 //! The eligible trades of a batch that has not frozen, or of a later settlement date.
 
 use hashbrown::HashTable;
-use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber};
+use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber, prefetch_line};
 
 use super::{
     EligibleTrade, FrozenBatch, SHARD_COUNT, TradeCopy,
@@ -10,37 +10,79 @@ use super::{
 };
 use crate::Parallelism;
 
-/// Collects trades in any order. Each takes 32 bytes, and about 8 more once a trade is looked up.
+/// Collects trades in any order. Each takes 32 bytes, and 4 to 8 more once a trade is looked up.
 #[derive(Debug)]
 pub struct Collector {
     shards: Vec<CollectorShard>,
     edges: CashEdges,
+    newest: NewestTrades,
+}
+
+/// Finds the indexed records of the newest accepting batch, which are nearly all, without a hash table.
+#[derive(Debug, Default)]
+struct NewestTrades {
+    batch_id: BatchId,
+    /// By index in that batch: the record's index in its shard. It is arbitrary for a trade that is not indexed.
+    record_indexes: Vec<u32>,
 }
 
 #[derive(Debug, Default)]
 struct CollectorShard {
     records: Vec<Record>,
-    /// The indexes of the first `by_number.len()` records. Only a lookup extends it.
+    /// The records before this are in `by_number` or in [`NewestTrades`]. Only a lookup raises it.
+    indexed_count: usize,
+    /// The indexes of the records of earlier accepting batches.
     by_number: HashTable<u32>,
 }
 
 impl CollectorShard {
-    fn find_index(&mut self, number: TradeNumber) -> Option<u32> {
-        let Self { records, by_number } = self;
+    fn clear_index(&mut self) {
+        self.by_number.clear();
+        self.indexed_count = 0;
+    }
+
+    /// No record may be of a later batch than `newest`.
+    fn extend_index(&mut self, newest: &mut NewestTrades) {
+        let (records, first_index) = (&self.records, self.indexed_count);
         let hash_index = |index: &u32| hash_number(records[*index as usize].number);
-        // A rehash reads every record again, so the table is sized once for the expected batch.
-        by_number.reserve(records.capacity() - by_number.len(), hash_index);
-        for index in by_number.len() as u32..records.len() as u32 {
-            by_number.insert_unique(hash_index(&index), index, hash_index);
+        let is_earlier = |record: &&Record| record.number.batch_id() != newest.batch_id;
+        self.by_number
+            .reserve(records[first_index..].iter().filter(is_earlier).count(), hash_index);
+        for (index, record) in (first_index as u32..).zip(&records[first_index..]) {
+            if record.number.batch_id() == newest.batch_id {
+                let position = record.number.index_in_batch() as usize;
+                if position >= newest.record_indexes.len() {
+                    newest.record_indexes.resize(position + 1024, 0);
+                }
+                newest.record_indexes[position] = index;
+            } else {
+                self.by_number.insert_unique(hash_index(&index), index, hash_index);
+            }
         }
-        by_number.find(hash_number(number), |it| records[*it as usize].number == number).copied()
+        self.indexed_count = records.len();
+    }
+
+    /// Returns where the index of the record with `number` is stored. All records must be indexed.
+    fn find_slot<'a>(
+        &'a mut self,
+        number: TradeNumber,
+        newest: &'a mut NewestTrades,
+    ) -> Option<&'a mut u32> {
+        let has_number =
+            |index: &u32| self.records.get(*index as usize).is_some_and(|it| it.number == number);
+        if number.batch_id() == newest.batch_id {
+            let slot = newest.record_indexes.get_mut(number.index_in_batch() as usize);
+            slot.filter(|index| has_number(index))
+        } else {
+            self.by_number.find_mut(hash_number(number), has_number)
+        }
     }
 }
 
 impl Default for Collector {
     fn default() -> Self {
         let shards = (0..SHARD_COUNT).map(|_| CollectorShard::default()).collect();
-        Self { shards, edges: CashEdges::default() }
+        Self { shards, edges: CashEdges::default(), newest: NewestTrades::default() }
     }
 }
 
@@ -54,7 +96,10 @@ impl Collector {
     pub fn add(&mut self, trade: EligibleTrade) {
         let record = Record::from_trade(&trade);
         self.edges.update(&record, 1);
-        self.shards[get_shard(trade.trade.instrument)].records.push(record);
+        let records = &mut self.shards[get_shard(trade.trade.instrument)].records;
+        // The processor's prefetcher does not follow the ends of all shards.
+        prefetch_line(records, size_of_val(&records[..]) + 192);
+        records.push(record);
     }
 
     /// Returns an empty collector with room for a little more than this one's trades, so that a batch like
@@ -62,9 +107,14 @@ impl Collector {
     pub fn create_successor(&self) -> Self {
         let create_shard = |shard: &CollectorShard| CollectorShard {
             records: Vec::with_capacity(shard.records.len() + shard.records.len() / 4),
-            by_number: HashTable::new(),
+            ..CollectorShard::default()
         };
-        Self { shards: self.shards.iter().map(create_shard).collect(), edges: CashEdges::default() }
+        let record_indexes = Vec::with_capacity(self.newest.record_indexes.len() / 4 * 5);
+        Self {
+            shards: self.shards.iter().map(create_shard).collect(),
+            edges: CashEdges::default(),
+            newest: NewestTrades { record_indexes, ..NewestTrades::default() },
+        }
     }
 
     /// Starts to load what [`Self::add`] changes, for a caller that has several trades to add.
@@ -84,25 +134,37 @@ impl Collector {
         }
     }
 
+    fn find_index(&mut self, shard: usize, number: TradeNumber) -> Option<u32> {
+        let CollectorShard { records, indexed_count, .. } = &self.shards[shard];
+        let batch_id = records[*indexed_count..].iter().map(|it| it.number.batch_id()).max();
+        if let Some(batch_id) = batch_id.filter(|it| *it > self.newest.batch_id) {
+            self.newest.batch_id = batch_id;
+            self.shards.iter_mut().for_each(CollectorShard::clear_index);
+        }
+        self.shards[shard].extend_index(&mut self.newest);
+        self.shards[shard].find_slot(number, &mut self.newest).copied()
+    }
+
     /// Returns the trade with the number and instrument of `trade`, if it is here.
     pub fn find_trade(&mut self, trade: &Trade) -> Option<EligibleTrade> {
         let shard = get_shard(trade.instrument);
-        let index = self.shards[shard].find_index(trade.number)?;
+        let index = self.find_index(shard, trade.number)?;
         Some(self.shards[shard].records[index as usize].to_trade(shard))
     }
 
     /// Like [`Self::find_trade`], and removes the trade.
     pub fn withdraw(&mut self, trade: &Trade) -> Option<EligibleTrade> {
         let shard = get_shard(trade.instrument);
-        let index = self.shards[shard].find_index(trade.number)?;
-        let CollectorShard { records, by_number } = &mut self.shards[shard];
-        let hash_index = |index: &u32| hash_number(records[*index as usize].number);
-        by_number.find_entry(hash_index(&index), |it| *it == index).ok()?.remove();
-        let last_index = records.len() as u32 - 1;
-        if let Some(moved) = by_number.find_mut(hash_index(&last_index), |it| *it == last_index) {
-            *moved = index;
+        let index = self.find_index(shard, trade.number)?;
+        let state = &mut self.shards[shard];
+        if let Ok(entry) = state.by_number.find_entry(hash_number(trade.number), |it| *it == index)
+        {
+            entry.remove();
         }
-        let record = records.swap_remove(index as usize);
+        let last_number = state.records.last().expect("the shard has the trade").number;
+        state.find_slot(last_number, &mut self.newest).into_iter().for_each(|it| *it = index);
+        let record = state.records.swap_remove(index as usize);
+        state.indexed_count -= 1;
         self.edges.update(&record, -1);
         Some(record.to_trade(shard))
     }
@@ -111,7 +173,7 @@ impl Collector {
     pub fn withdraw_member(&mut self, member: MemberId) -> Vec<EligibleTrade> {
         let mut trades = Vec::new();
         for (index, shard) in self.shards.iter_mut().enumerate() {
-            shard.by_number.clear();
+            shard.clear_index();
             for record in shard.records.extract_if(.., |record| record.has_party(member)) {
                 self.edges.update(&record, -1);
                 trades.push(record.to_trade(index));

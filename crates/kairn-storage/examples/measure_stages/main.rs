@@ -134,12 +134,15 @@ fn check_reply(reply: &Reply) {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, directory, rate, batch_ms, repeat_count, member_count, group_interval_ms] = &Vec::from_iter(std::env::args())[..] else {
+    let [_, directory, rate, batch_ms, repeat_count, member_count, group_interval_ms] =
+        &Vec::from_iter(std::env::args())[..]
+    else {
         return Err("expected DIRECTORY TRADES_PER_SECOND BATCH_MS REPEAT_COUNT MEMBER_COUNT GROUP_INTERVAL_MS".into());
     };
     let (entry_trades, batch_ms) = (rate.parse::<u64>()? / 1000, batch_ms.parse::<u64>()?);
     let network_id = Admission::new(&market::build_genesis())?.directory().network_id();
-    let mut market = market::Market::new(network_id, member_count.parse()?, group_interval_ms.parse()?);
+    let mut market =
+        market::Market::new(network_id, member_count.parse()?, group_interval_ms.parse()?);
     let mut log =
         Vec::from_iter(market.generate_set_up().iter().map(|it| (BATCH_COUNT, encode(it))));
     for batch in 0..BATCH_COUNT {

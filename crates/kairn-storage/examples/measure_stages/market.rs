@@ -117,7 +117,8 @@ impl Market {
         (0..trade_count).for_each(|_| self.draw_trade());
         let mut commands = Vec::new();
         let first_index = (self.time_ms % self.group_interval_ms) as u16;
-        let indexes = (first_index..self.member_count as u16).step_by(self.group_interval_ms as usize);
+        let indexes =
+            (first_index..self.member_count as u16).step_by(self.group_interval_ms as usize);
         for member in indexes.map(MemberId) {
             let DueWork { second_rows, instructions } =
                 self.due_work.remove(&(self.time_ms, member)).unwrap_or_default();

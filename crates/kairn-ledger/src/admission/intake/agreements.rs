@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, BatchId, MemberId, TradeRejection, prefetch_line,
+    AgreementLimit, AgreementMode, BatchId, MemberId, TradeRejection, prefetch_line, prefetch_value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -66,13 +66,6 @@ pub(super) struct SubmitterAgreements<'a> {
 }
 
 impl SubmitterAgreements<'_> {
-    #[inline(always)]
-    pub fn prefetch_pair(&self, counterparty: MemberId) {
-        let offset = counterparty.to_index() * size_of::<PairState>();
-        prefetch_line(&self.member.pairs, offset);
-        prefetch_line(&self.member.pairs, offset + size_of::<PairState>() - 1);
-    }
-
     /// Returns the mode of the agreement under which the submitter may add a trade of `amount`.
     #[inline(always)]
     pub fn check_trade(
@@ -135,6 +128,18 @@ impl Agreements {
         let member = self.get_member_mut(submitter);
         member.pending_count = pairs.iter().map(|pair| pair.unsettled.trade_count).sum();
         member.pairs = pairs;
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_submitter(&self, submitter: MemberId) {
+        prefetch_value(&*self.members[submitter.to_index()]);
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_pair(&self, submitter: MemberId, counterparty: MemberId) {
+        let (pairs, size) = (&self.members[submitter.to_index()].pairs, size_of::<PairState>());
+        prefetch_line(pairs, counterparty.to_index() * size);
+        prefetch_line(pairs, counterparty.to_index() * size + size - 1);
     }
 
     /// Borrows what a group of `submitter` changes, with one atomic operation for all its rows.

@@ -9,7 +9,7 @@ mod unmatched;
 
 use std::{io, sync::Arc};
 
-use kairn_protocol::{BatchId, TradeDate};
+use kairn_protocol::{BatchId, MemberId, TradeDate, prefetch_value};
 
 pub use self::unmatched::ExpectedMatches;
 use self::unmatched::UnmatchedTrades;
@@ -20,7 +20,10 @@ pub(super) use self::{
     trade_stream::TradeStream,
 };
 use crate::{
+    admission::entry_index::EntryIndex,
     book_change::BookChange,
+    lookahead::PrefetchStep,
+    prepare::PreparedRowGroup,
     snapshot::{SnapshotReader, SnapshotWriter},
 };
 
@@ -37,6 +40,35 @@ impl TradeIntake {
     pub fn add_members(&mut self, member_count: usize) {
         self.agreements.add_members(member_count);
         self.streams.resize_with(member_count, Arc::default);
+    }
+
+    /// `submitter` and the rows may be invalid.
+    #[inline(always)]
+    pub fn prefetch_group(
+        &self,
+        submitter: MemberId,
+        group: &PreparedRowGroup,
+        index: &EntryIndex,
+        step: PrefetchStep,
+    ) {
+        let Some(stream) = self.streams.get(submitter.to_index()) else { return };
+        match step {
+            PrefetchStep::Pointees => {
+                group.prefetch_rows();
+                prefetch_value(&**stream);
+                self.agreements.prefetch_submitter(submitter);
+            }
+            PrefetchStep::Rows => stream.prefetch_results(),
+            PrefetchStep::Targets => {
+                group.match_rows.iter().for_each(|row| self.unmatched.prefetch_trade(row.0));
+                for row in &group.terms_rows {
+                    match index.find_first_trade(row.lookup_index) {
+                        Some(record) => self.unmatched.prefetch_trade(record.number),
+                        None => self.agreements.prefetch_pair(submitter, row.terms.counterparty),
+                    }
+                }
+            }
+        }
     }
 
     /// Follows the `Freeze` of `batch_id`, after which the ledger's clock shows `time_ms`.

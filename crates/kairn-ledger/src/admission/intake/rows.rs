@@ -42,19 +42,11 @@ impl TradeIntake {
         rules: GroupRules,
         group: PreparedRowGroup,
         index: &mut EntryIndex,
-    ) -> AdmittedRows {
+    ) -> (Vec<RowResult>, AdmittedRows) {
         let GroupRules { submitter, first_number, .. } = rules;
         let stream = Arc::make_mut(&mut self.streams[submitter.to_index()]);
         stream.forget_read_groups(group.unread_group_count);
         let agreements = self.agreements.borrow_submitter(submitter);
-        // Each row reads one of two tables that exceed the cache.
-        group.match_rows.iter().for_each(|(number, _)| self.unmatched.prefetch_trade(*number));
-        for row in &group.terms_rows {
-            match index.find_first_trade(row.lookup_index) {
-                Some(record) => self.unmatched.prefetch_trade(record.number),
-                None => agreements.prefetch_pair(row.terms.counterparty),
-            }
-        }
         let mut submission = Submission {
             trade_date: group.trade_date,
             batch_id: first_number.batch_id(),
@@ -84,7 +76,8 @@ impl TradeIntake {
         }
         let mut changes = submission.changes;
         self.unmatched.hand_over_excess(&mut changes);
-        AdmittedRows { submitter, group, results, first_number, accepted, changes }
+        let needs_books = results.iter().any(AdmittedRows::needs_books);
+        (results, AdmittedRows { submitter, group, needs_books, first_number, accepted, changes })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
     CommandStream, Deferral, Digest, MemberId, NodeEpoch, Outcome, limits::SEQUENCE_WINDOW,
+    prefetch_line, prefetch_value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,15 @@ impl TradeStream {
     pub fn find_result(&self, sequence: u64) -> Option<&(Digest, Outcome)> {
         let distance = usize::try_from(self.next_sequence.checked_sub(sequence)?).ok()?;
         self.results.get(self.results.len().checked_sub(distance)?)
+    }
+
+    /// Starts to load the results that the next group forgets, and the position of its own.
+    #[inline]
+    pub(super) fn prefetch_results(&self) {
+        let (Some(first), Some(last)) = (self.results.front(), self.results.back()) else { return };
+        prefetch_value(first);
+        let size = size_of_val(last);
+        (size..2 * size + 64).step_by(64).for_each(|it| prefetch_line(&last.0.0, it));
     }
 
     /// Consumes the next sequence.

@@ -226,7 +226,6 @@ impl CurrentSettlement {
         notices: &mut Notices,
     ) -> Vec<PartyMatch> {
         let mut matches = Vec::with_capacity(2 * changes.len());
-        changes.iter().for_each(|change| self.book.prefetch_change(change));
         changes
             .into_iter()
             .for_each(|change| self.book.apply_change(change, &mut matches, notices));

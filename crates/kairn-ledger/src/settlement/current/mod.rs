@@ -6,6 +6,7 @@ mod close;
 mod commands;
 mod freeze;
 mod funding;
+mod prefetch;
 mod preparation;
 mod shard_merge;
 mod snapshot;
@@ -39,6 +40,7 @@ use super::{
 use crate::{
     FinalTotals,
     admitted::{AdmittedBody, AdmittedEntry},
+    lookahead::apply_commands,
     member_table::iter_member_ids,
     sequence_window::SequenceWindow,
 };
@@ -143,9 +145,11 @@ impl CurrentSettlement {
     ) -> Result<T, Diverged> {
         let mut output = SettlementOutput::default();
         match entry.0 {
-            AdmittedBody::Commands(commands) => output.replies.extend(
-                commands.into_iter().filter_map(|command| self.apply_command(command, events)),
-            ),
+            AdmittedBody::Commands(commands) => {
+                apply_commands(self, commands, Self::prefetch_group, |settlement, command| {
+                    output.replies.extend(settlement.apply_command(command, events))
+                })
+            }
             AdmittedBody::Freeze(freeze) => return Ok(self.freeze_batch(freeze, events, publish)),
             AdmittedBody::CloseFunding(close) => {
                 return Ok(self.close_funding(close, events, on_step, publish));

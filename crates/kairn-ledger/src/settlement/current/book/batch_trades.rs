@@ -95,8 +95,15 @@ impl BatchTrades {
         } else {
             ParkingCause::AwaitsBuyer
         };
+        kairn_protocol::prefetch_line(&self.accepted, size_of_val(&self.accepted[..]) + 256);
         self.accepted.push(TradeLocator::new(trade));
         self.causes.push(Some(cause));
+    }
+
+    /// Starts to load what [`Self::add_trade`] changes.
+    #[inline]
+    pub(super) fn prefetch_trade(&self, number: TradeNumber) {
+        kairn_protocol::prefetch_line(&self.causes, number.index_in_batch() as usize);
     }
 
     #[inline]

@@ -112,6 +112,7 @@ impl Book {
     pub fn prefetch_change(&self, change: &BookChange) {
         if let BookChange::Add(submitted) | BookChange::AddMatched(submitted) = change {
             self.collector.prefetch_trade(&submitted.trade);
+            self.collecting.prefetch_trade(submitted.trade.number);
         }
     }
 
