@@ -145,7 +145,7 @@ which replaces the guessing from paths and host names (K23). `kairn promote` cla
 
 ## Asset servicing
 
-- A command of an m-of-n operator carries its co-signatures as a tagged field. They sign the network, the history epoch, a version and the command, so each can be made offline, and applies once.
+- The operator's keys are in [quorum.md](quorum.md).
 - A default is a suspension with two more flags: withdrawals are blocked, and one party's cancellation is complete.
 - A blocked instrument parks its trades from the next `Freeze`. A retirement cancels them.
 - A distribution is a group of payments with a flag that only an instrument's paying agent may set. Its ids derive from the event and the holder, so a repeat is a duplicate.

@@ -180,6 +180,32 @@ class Rehearsal:
         self.get_path("network/auditor/key.pem").unlink()
         self.run_command(f"operator admit-auditor {self.generate_key('network/auditor')}")
 
+    def run_approved_command(self, command_line: str, *officers: str) -> None:
+        command_line = f"operator {command_line} --proposal proposal.json"
+        check_contains(self.network.run_process(*command_line.split()).stderr, "not sent")
+        for officer in officers:
+            self.run_command(f"operator approve proposal.json --key {officer}/key.pem")
+        self.run_command(command_line)
+
+    def replace_lost_keys(self) -> None:
+        """The operator loses its key during a pause, and the central bank loses its own."""
+        keys = " ".join(self.generate_key(name) for name in ("a", "b", "c"))
+        set_quorum = f"set-quorum {keys} --threshold 2"
+        self.run_approved_command(set_quorum, "a", "b")
+        self.run_command(f"key add-recovery {self.generate_key('recovery')} --as central-bank")
+        self.run_approved_command("pause", "b", "c")
+        for role in ("operator", "central-bank"):
+            self.get_path(f"network/{role}/key.pem").unlink()
+        new_key = self.generate_key("network/operator")
+        self.run_approved_command(
+            f"{set_quorum} --operator-key {new_key} --key a/key.pem", "a", "c"
+        )
+        self.run_approved_command("resume", "a", "b")
+        self.run_command(
+            "key recover --recovery-key recovery/key.pem --new-key network/central-bank/key.pem"
+        )
+        self.deposit_asset(BUYER, CURRENCY, 1)
+
     def export_network(self) -> None:
         self.run_command("operator export-network network/network.toml")
         directories = {path.parent for path in self.get_path("network").rglob("key.pem")}
@@ -513,6 +539,7 @@ class Rehearsal:
             self.restore_with_running_members,
             self.restore_with_missed_steps,
             self.restore_with_rejected_trade,
+            self.replace_lost_keys,
         ]
         for step in steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step.__name__}", file=sys.stderr)

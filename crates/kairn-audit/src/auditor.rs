@@ -23,6 +23,7 @@ use crate::{
     funding::FundingBatch,
     legacy::LegacyState,
     order::CommandOrder,
+    quorum::Officers,
     request_keys::RequestKeys,
     schedule::Schedule,
     sequences::Sequences,
@@ -115,6 +116,7 @@ pub struct Auditor {
     /// The log index of each batch's `Settle`, in ascending order.
     pub(crate) settle_indexes: Vec<LogIndex>,
     pub(crate) directory: Directory,
+    pub(crate) officers: Officers,
     pub(crate) schedule: Schedule,
     pub(crate) clock: Clock,
     pub(crate) business_time: BusinessTime,
@@ -147,6 +149,7 @@ impl Auditor {
             log_position: (0, 0),
             settle_indexes: Vec::new(),
             directory: Directory::new(genesis),
+            officers: Officers::default(),
             schedule: Schedule::new(genesis),
             clock: Clock::new(genesis),
             business_time: BusinessTime::new(genesis.time_ms),

@@ -67,6 +67,15 @@ impl Auditor {
                 self.revoke_all_authorisations(member);
                 Receipt::Done
             }
+            (Principal::IssuerRecovery(issuer), Command::RecoverKey { new_key }) => {
+                self.directory.set_key(Principal::Issuer(issuer), *new_key);
+                Receipt::Done
+            }
+            (Principal::Issuer(issuer), Command::AddRecoveryKey { key }) => {
+                self.directory.set_key(Principal::IssuerRecovery(issuer), *key);
+                Receipt::Done
+            }
+            (_, Command::Approved(approved)) => self.replay_approved_command(approved, streams)?,
             (_, Command::Deposit(deposits)) => {
                 self.replay_deposits(deposits, streams)?;
                 Receipt::Done
@@ -90,7 +99,7 @@ impl Auditor {
     /// Checks the rejection of a well-formed `command` whose request key was not used before.
     fn replay_rejection(&mut self, decoded: &DecodedCommand, command: &Command) -> Check {
         let (signer, outcome) = (decoded.recorded.command.signer, &decoded.recorded.outcome);
-        let has_further_rules = signer == Principal::Operator;
+        let has_further_rules = matches!(signer, Principal::Operator | Principal::Officer(_));
         require(
             has_further_rules || self.validate_command(decoded, command).is_err(),
             ViolationKind::WrongRejection { signer, actual: outcome.clone().into() },
@@ -185,7 +194,7 @@ impl Auditor {
         Ok(Receipt::Done)
     }
 
-    fn replay_operator_command(
+    pub(crate) fn replay_operator_command(
         &mut self,
         command: &Command,
         streams: &mut Streams,

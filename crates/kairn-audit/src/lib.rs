@@ -23,6 +23,7 @@ mod legacy;
 mod order;
 mod parties;
 mod phases;
+mod quorum;
 mod request_keys;
 mod row_rules;
 mod schedule;

@@ -49,6 +49,9 @@ impl Auditor {
             Command::SetCalendar(_) | Command::ConfirmTime { .. } | Command::SplitTrades(_) => {
                 Some(Capability::BusinessDay)
             }
+            Command::Approved(_) | Command::SetQuorum { .. } | Command::AddRecoveryKey { .. } => {
+                Some(Capability::AssetServicing)
+            }
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
             }
@@ -113,10 +116,21 @@ impl Auditor {
             (Principal::Replica(_) | Principal::Member(_), Command::ReportRules { version }) => {
                 self.validate_report(signed.signer, *version)
             }
-            (Principal::Replica(_) | Principal::Gateway(_), _) => Err(WRONG_ROLE),
+            (Principal::Operator | Principal::Officer(_), Command::Approved(approved)) => {
+                self.validate_approved_command(approved)
+            }
+            (Principal::Replica(_) | Principal::Gateway(_) | Principal::Officer(_), _) => {
+                Err(WRONG_ROLE)
+            }
             (_, Command::RotateKey { new_key })
-            | (Principal::Recovery(_), Command::RecoverKey { new_key }) => {
-                self.validate_new_keys([*new_key])
+            | (
+                Principal::Recovery(_) | Principal::IssuerRecovery(_),
+                Command::RecoverKey { new_key },
+            ) => self.validate_new_keys([*new_key]),
+            (Principal::Issuer(issuer), Command::AddRecoveryKey { key }) => {
+                let is_first = self.directory.get_key(Principal::IssuerRecovery(issuer)).is_none();
+                require_rule(is_first, "the issuer had a recovery key")
+                    .and_then(|()| self.validate_new_keys([*key]))
             }
             (Principal::Issuer(_), Command::Deposit(deposits)) => {
                 self.validate_deposits(signed.signer, deposits)
@@ -126,6 +140,9 @@ impl Auditor {
             }
             (Principal::Member(member), _) => {
                 self.validate_member_command(member, decoded, command)
+            }
+            (Principal::Operator, _) if self.officers.threshold > 0 => {
+                Err("no officer approved it")
             }
             (Principal::Operator, _) => self.validate_operator_command(command),
             _ => Err(WRONG_ROLE),
@@ -192,7 +209,7 @@ impl Auditor {
         }
     }
 
-    fn validate_operator_command(&self, command: &Command) -> Validity {
+    pub(crate) fn validate_operator_command(&self, command: &Command) -> Validity {
         let directory = &self.directory;
         match command {
             Command::AdmitMembers(admissions) => self.validate_admissions(admissions),
@@ -287,7 +304,7 @@ impl Auditor {
         self.validate_new_keys(admissions.iter().flat_map(|it| [it.key, it.recovery_key]))
     }
 
-    fn validate_new_keys(&self, keys: impl IntoIterator<Item = PublicKey>) -> Validity {
+    pub(crate) fn validate_new_keys(&self, keys: impl IntoIterator<Item = PublicKey>) -> Validity {
         let is_unusable = |key: &PublicKey| self.directory.is_key_in_use(*key) || !key.is_valid();
         require_rule(are_all_new(keys, is_unusable), "a new key is invalid or in use")
     }

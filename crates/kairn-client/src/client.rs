@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver, execute::Basis,
-    server_set::ServerSet, submit::SubmitterHandle,
+    Approver, ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver,
+    execute::Basis, server_set::ServerSet, submit::SubmitterHandle,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +34,7 @@ pub struct Client {
     pub(crate) write_observer: &'static dyn WriteObserver,
     /// See [`Self::bind_to_current_state`].
     pub(crate) basis: Option<Arc<Basis>>,
+    pub(crate) approver: Option<Arc<dyn Approver>>,
 }
 
 pub(crate) struct Shared {
@@ -79,6 +80,7 @@ impl Client {
             target: None,
             write_observer: &(),
             basis: None,
+            approver: None,
         }
     }
 
@@ -121,6 +123,11 @@ impl Client {
     /// Returns a handle that reports the commands of [`Self::execute`] and its variants.
     pub fn with_write_observer(&self, write_observer: &'static dyn WriteObserver) -> Self {
         Self { write_observer, ..self.clone() }
+    }
+
+    /// Returns a handle that sends each of the operator's commands with the approvals from `approver`.
+    pub fn with_approver(&self, approver: Arc<dyn Approver>) -> Self {
+        Self { approver: Some(approver), ..self.clone() }
     }
 
     /// See [`Self::with_timeout`].

@@ -27,6 +27,9 @@ pub enum ClientError {
     /// The ledger rejected the command of [`crate::Client::execute`], which changed nothing.
     #[error("rejected: {0}")]
     Rejected(Rejection),
+    /// The command was not sent, because its [`crate::Approver`] gave this cause.
+    #[error("{0}")]
+    NotApproved(String),
     #[error("invalid response: {0}")]
     InvalidResponse(String),
     /// The client was dropped while a command waited.

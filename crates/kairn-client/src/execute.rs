@@ -12,8 +12,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt, Rejection, Rules,
-    SignedCommand, limits,
+    ApprovedCommand, Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt,
+    Rejection, Rules, SignedCommand, limits,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -28,6 +28,12 @@ const ORDERED_RANGE_LENGTH: u64 = 64;
 /// takes longer.
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Supplies the officers' approvals that the commands of an operator with a quorum need.
+pub trait Approver: Send + Sync {
+    /// The error tells the user what to do next.
+    fn find_approvals(&self, command: &Command) -> Result<ApprovedCommand, String>;
+}
+
 /// The state of the ledger from which a caller derives its commands.
 pub(crate) struct Basis {
     network: NetworkView,
@@ -36,7 +42,13 @@ pub(crate) struct Basis {
 }
 
 fn is_ordered_signer(principal: Principal) -> bool {
-    matches!(principal, Principal::Operator | Principal::Recovery(_))
+    matches!(
+        principal,
+        Principal::Operator
+            | Principal::Officer(_)
+            | Principal::Recovery(_)
+            | Principal::IssuerRecovery(_)
+    )
 }
 
 /// An earlier copy of the command may have applied before its result left the window.
@@ -124,6 +136,9 @@ impl Client {
         command: &Command,
         max_attempts: u64,
     ) -> Result<Receipt, ClientError> {
+        let approved = self.approver.as_ref().map(|it| it.find_approvals(command)).transpose();
+        let approved = approved.map_err(ClientError::NotApproved)?.map(Command::Approved);
+        let command = approved.as_ref().unwrap_or(command);
         let free_sequence = self.basis.as_ref().and_then(|basis| basis.free_sequence.lock().take());
         let free_sequence = match free_sequence {
             Some(sequence) => sequence,

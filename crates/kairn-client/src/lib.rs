@@ -43,6 +43,7 @@ pub use client::Client;
 pub use directory::{Directory, DirectoryCache};
 pub use error::ClientError;
 pub use event_stream::{EventPage, EventStream};
+pub use execute::Approver;
 pub use server::ServerId;
 pub use submit::{Submission, SubmitDelay};
 pub use write_observer::WriteObserver;

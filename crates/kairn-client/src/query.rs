@@ -93,6 +93,11 @@ impl Client {
         Ok(send_typed_query!(self, Calendar))
     }
 
+    /// Returns the operator's quorum. It needs rules 6. Linearizable.
+    pub async fn get_quorum(&self) -> Result<kairn_protocol::QuorumView, ClientError> {
+        Ok(send_typed_query!(self, Quorum))
+    }
+
     /// Returns the client's first command with this [`kairn_protocol::RequestKey::key`]. Linearizable.
     pub async fn get_request(&self, key: Digest) -> Result<Option<RequestView>, ClientError> {
         Ok(send_typed_query!(self, Request { key }))

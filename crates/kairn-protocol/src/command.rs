@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::signed::{CommandFields, PayloadParts, RequestKey, SignedCommand};
 use crate::{
-    AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest, GatewayId, GatewayInfo,
-    Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, ReplicaId, ReplicaInfo,
-    RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction, TradeKey, TradeNumber,
-    TradeReference,
+    ApprovedCommand, AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest, GatewayId,
+    GatewayInfo, Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, Quorum, ReplicaId,
+    ReplicaInfo, RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction, TradeKey,
+    TradeNumber, TradeReference,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -37,9 +37,9 @@ pub enum Command {
     /// Member: agrees to cancel one of its unsettled trades. It takes effect once both parties have.
     Cancel { trade: TradeNumber },
     /// Recovery key: replaces the member's signing key, and revokes all its authorisations that
-    /// are not reserved.
+    /// are not reserved. An issuer's replaces the issuer's key.
     RecoverKey { new_key: PublicKey },
-    /// Any principal but a replica or a gateway: replaces the key that signs this command.
+    /// Any principal but a replica, a gateway or an officer: replaces the key that signs this command.
     RotateKey { new_key: PublicKey },
     /// Issuer: credits its own assets to members.
     Deposit(Vec<Deposit>),
@@ -131,6 +131,14 @@ pub enum Command {
     /// Member, from rules 6: replaces each trade with two children. Each item takes two trade numbers,
     /// whether or not it applies.
     SplitTrades(Vec<SplitRequest>),
+    /// Operator or officer, from rules 6: a command of the operator. Once there is a quorum, they apply only
+    /// in this form.
+    Approved(ApprovedCommand),
+    /// Only inside `Approved`: replaces the quorum, and with `operator_key` the operator's own key. It needs the
+    /// approvals of the current quorum and of the new one, which proves that the new keys can sign.
+    SetQuorum { quorum: Quorum, operator_key: Option<PublicKey> },
+    /// Issuer, from rules 6: registers its recovery key, unless it has one.
+    AddRecoveryKey { key: PublicKey },
 }
 
 impl Command {
@@ -158,6 +166,9 @@ impl Command {
             Self::SetDefaultAgreement(_) => Capability::DefaultAgreement,
             Self::SetCalendar(_) | Self::ConfirmTime { .. } | Self::SplitTrades(_) => {
                 Capability::BusinessDay
+            }
+            Self::Approved(_) | Self::SetQuorum { .. } | Self::AddRecoveryKey { .. } => {
+                Capability::AssetServicing
             }
             _ => return None,
         })

@@ -45,6 +45,10 @@ define_id! {
     AuditorId(u16)
 }
 define_id! {
+    /// A key of the operator's quorum, numbered from 0 in order of registration.
+    OfficerId(u32)
+}
+define_id! {
     /// A replica, numbered from 1. An id is never used again after its replica is removed.
     ReplicaId(u64)
 }
@@ -199,6 +203,10 @@ pub enum Principal {
     Auditor(AuditorId),
     Replica(ReplicaId),
     Gateway(GatewayId),
+    /// One key of the operator's [`crate::Quorum`].
+    Officer(OfficerId),
+    /// An issuer's offline recovery key.
+    IssuerRecovery(IssuerId),
 }
 
 impl Principal {
@@ -221,6 +229,8 @@ impl fmt::Display for Principal {
             Self::Auditor(auditor) => write!(formatter, "auditor {auditor}"),
             Self::Replica(replica) => write!(formatter, "replica {replica}"),
             Self::Gateway(gateway) => write!(formatter, "gateway {gateway}"),
+            Self::Officer(officer) => write!(formatter, "officer {officer}"),
+            Self::IssuerRecovery(issuer) => write!(formatter, "recovery key of issuer {issuer}"),
         }
     }
 }

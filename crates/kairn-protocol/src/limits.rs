@@ -43,3 +43,7 @@ pub const MAX_CALENDAR_DAYS: usize = 3660;
 pub const MAX_SETTLEMENT_DAYS: u16 = 1100;
 /// The most splits of one submitted trade and its descendants.
 pub const MAX_SPLITS: u16 = 100;
+/// The most keys in the operator's quorum.
+pub const MAX_OFFICERS: usize = 16;
+/// The most by which an approved command's version exceeds the last, so that no command uses up the versions.
+pub const MAX_APPROVAL_VERSION_GAP: u64 = 1 << 44;

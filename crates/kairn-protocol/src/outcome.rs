@@ -219,6 +219,8 @@ pub enum Rejection {
          request then, with the same idempotency key"
     )]
     WithdrawalsBlocked,
+    #[error("the command needs {missing_count} more of the officers' approvals")]
+    ApprovalsMissing { missing_count: u8 },
 }
 
 impl Rejection {

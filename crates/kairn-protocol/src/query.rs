@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Agreement, AssetAmount, AssetId, BatchId, BatchReport, CalendarView, Certificate,
     CertifiedStatement, CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch, IssuerId,
-    LogIndex, MemberId, NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, ReplicaId,
-    ReplicaInfo, ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
+    LogIndex, MemberId, NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, QuorumView,
+    ReplicaId, ReplicaInfo, ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -73,6 +73,8 @@ pub enum Query {
     TradeSequence,
     /// The calendar and the business date, as the answering replica knows them. It answers even without a majority.
     Calendar,
+    /// From rules 6: the operator's quorum, for the operator, its officers and auditors. Linearizable.
+    Quorum,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -112,6 +114,7 @@ pub enum Answer {
     Usage(Vec<NodeUsage>),
     TradeSequence(u64),
     Calendar(CalendarView),
+    Quorum(QuorumView),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

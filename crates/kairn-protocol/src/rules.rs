@@ -162,6 +162,8 @@ define_capabilities! {
         DefaultAgreement,
         /// [`crate::OptionalTerms`], the calendar and splits.
         BusinessDay,
+        /// The operator's [`crate::Quorum`], and issuers' recovery keys.
+        AssetServicing,
         /// A trade joins a batch only once it can settle, and a close's work follows its changes.
         EligibleTrades,
         /// A replica's log, history and snapshots are written in stored format 3.

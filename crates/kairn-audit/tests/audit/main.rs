@@ -5,6 +5,7 @@ mod generator;
 mod history;
 mod known_issues;
 mod network;
+mod quorum;
 mod random_history;
 mod retries;
 mod rules_6;

@@ -115,7 +115,10 @@ impl Window {
         let (is_trades, cost_bytes) = (signed.is_trade_group(), get_cost_bytes(signed));
         let class = &mut self.classes[usize::from(is_trades)];
         let lane = class.lanes.entry(key.signer).or_insert_with(|| {
-            let is_bulk_signer = matches!(key.signer, Principal::Operator | Principal::Issuer(_));
+            let is_bulk_signer = matches!(
+                key.signer,
+                Principal::Operator | Principal::Officer(_) | Principal::Issuer(_)
+            );
             let rate = (!is_bulk_signer).then_some(conditions.member_bytes_per_second.max(1));
             let quota = Quota::new(rate, now);
             Lane { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota }

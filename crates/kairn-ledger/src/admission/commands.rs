@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AssetAmount, AssetId, BatchAuthorisation, Capability, Command, Deposit, IssuerId,
-    MemberId, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit, Rejection, RequestVersion,
-    Rules, is_valid_deposit_reference,
+    Agreement, ApprovedCommand, AssetAmount, AssetId, BatchAuthorisation, Capability, Command,
+    Deposit, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit,
+    Rejection, RequestVersion, Rules, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
@@ -65,7 +65,12 @@ impl Admission {
                 self.get_directory_mut().report_rules(replica, version)?;
                 Ok(decide_done(Effect::None))
             }
-            (Principal::Replica(_) | Principal::Gateway(_), _) => Err(Rejection::NotPermitted),
+            (Principal::Operator | Principal::Officer(_), Command::Approved(approved)) => {
+                self.execute_approved_command(&approved)
+            }
+            (Principal::Replica(_) | Principal::Gateway(_) | Principal::Officer(_), _) => {
+                Err(Rejection::NotPermitted)
+            }
             (_, Command::RotateKey { new_key }) => {
                 self.replace_key(signer, new_key)?;
                 Ok(decide_done(Effect::None))
@@ -73,6 +78,14 @@ impl Admission {
             (Principal::Recovery(member), Command::RecoverKey { new_key }) => {
                 self.replace_key(Principal::Member(member), new_key)?;
                 Ok(decide_done(Effect::RevokeAuthorisations(member)))
+            }
+            (Principal::IssuerRecovery(issuer), Command::RecoverKey { new_key }) => {
+                self.replace_key(Principal::Issuer(issuer), new_key)?;
+                Ok(decide_done(Effect::None))
+            }
+            (Principal::Issuer(issuer), Command::AddRecoveryKey { key }) => {
+                self.get_directory_mut().add_recovery_key(issuer, key)?;
+                Ok(decide_done(Effect::None))
             }
             (Principal::Issuer(issuer), Command::Deposit(deposits)) => {
                 self.check_deposits(issuer, deposits.iter())?;
@@ -91,6 +104,10 @@ impl Admission {
                 OtherCommand { command, ..prepared },
                 index,
             ),
+            (Principal::Operator, _) if self.directory.has_quorum() => {
+                let missing_count = self.directory.to_quorum_view().quorum.threshold;
+                Err(Rejection::ApprovalsMissing { missing_count })
+            }
             (Principal::Operator, command) => self.execute_operator_command(command),
             _ => Err(Rejection::NotPermitted),
         }
@@ -187,6 +204,23 @@ impl Admission {
             _ => return Err(Rejection::NotPermitted),
         };
         Ok(Action::Deferred(request))
+    }
+
+    fn execute_approved_command(
+        &mut self,
+        approved: &ApprovedCommand,
+    ) -> Result<Action, Rejection> {
+        let (command, digest) =
+            self.directory.check_approvals(approved, self.history_epoch().id)?;
+        let action = match command {
+            Command::SetQuorum { quorum, operator_key } => {
+                self.get_directory_mut().set_quorum(&quorum, operator_key)?;
+                decide_done(Effect::None)
+            }
+            command => self.execute_operator_command(command)?,
+        };
+        self.get_directory_mut().record_approved_command(approved.version, digest);
+        Ok(action)
     }
 
     fn execute_operator_command(&mut self, command: Command) -> Result<Action, Rejection> {

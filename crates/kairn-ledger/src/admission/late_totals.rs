@@ -34,11 +34,17 @@ impl Admission {
             _ => return true,
         };
         let changes_limits = |command: &PreparedCommand| {
-            use Command::{AdmitMembers, SetAgreements, SetDefaultAgreement, SetParameters};
+            use Command::{
+                AdmitMembers, Approved, SetAgreements, SetDefaultAgreement, SetParameters,
+            };
             matches!(
                 command.get_command(),
                 Some(
-                    AdmitMembers(_) | SetAgreements(_) | SetDefaultAgreement(_) | SetParameters(_)
+                    AdmitMembers(_)
+                        | Approved(_)
+                        | SetAgreements(_)
+                        | SetDefaultAgreement(_)
+                        | SetParameters(_)
                 )
             )
         };

@@ -472,6 +472,7 @@ impl Admission {
         self.legacy.write_sections(&mut sections);
         sections.insert("reported_date", &self.reported_date);
         sections.insert("gateways", &self.directory.gateways);
+        sections.insert("quorum", &self.directory.quorum);
         let mut writer =
             SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?
                 .with_pages(pages);
@@ -497,6 +498,7 @@ impl Admission {
         let signers = Signers::new(reader.collect_items::<(Principal, Arc<_>), _>()?);
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
+        directory.quorum = sections.take("quorum")?;
         let admission = Self {
             directory: Arc::new(directory),
             pipeline,

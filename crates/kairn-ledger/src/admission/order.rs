@@ -29,7 +29,7 @@ pub(super) enum Subject {
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
 fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
-    use Principal::{Member, Operator, Recovery, Replica};
+    use Principal::{IssuerRecovery, Member, Operator, Recovery, Replica};
     vec![match (signer, command) {
         (Member(_), Command::SetAgreements(agreements)) => {
             return agreements.iter().map(|it| Subject::Agreement(it.submitter)).collect();
@@ -41,7 +41,7 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
         }
         (Member(_), Command::ReportFundingEnabled { .. }) => Subject::FundingSwitch,
         (Member(_) | Replica(_), Command::ReportRules { .. }) => Subject::ReportedRules,
-        (Recovery(_), Command::RecoverKey { .. }) => Subject::SigningKey,
+        (Recovery(_) | IssuerRecovery(_), Command::RecoverKey { .. }) => Subject::SigningKey,
         (Operator, Command::SetSuspended { member, .. }) => Subject::Suspension(*member),
         (Operator, Command::AddReplica(info)) => Subject::Replica(info.id),
         (Operator, Command::SetParameters(_)) => Subject::Parameters,

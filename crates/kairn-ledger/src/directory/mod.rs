@@ -1,6 +1,7 @@
 //! Who and what the network knows: principals and their keys, assets, parameters and rules.
 
 mod gateways;
+mod quorum;
 mod registration;
 mod replicas;
 
@@ -16,7 +17,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::replicas::Replica;
+use self::{quorum::QuorumState, replicas::Replica};
 use crate::{member_table::iter_member_ids, validate_parameters};
 
 /// A [`Genesis`] with which no network can run.
@@ -46,6 +47,9 @@ pub struct Directory {
     /// A snapshot holds them in a section of their own.
     #[serde(skip)]
     pub(crate) gateways: BTreeMap<GatewayId, GatewayInfo>,
+    /// It also has a section of its own.
+    #[serde(skip)]
+    pub(crate) quorum: QuorumState,
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
@@ -102,6 +106,7 @@ impl Directory {
             removed_replicas: BTreeSet::new(),
             rules_versions: BTreeMap::new(),
             gateways: BTreeMap::new(),
+            quorum: QuorumState::default(),
             names_digest: OnceLock::new(),
             member_keys: OnceLock::new(),
         };

@@ -72,6 +72,19 @@ impl Directory {
         Ok(id.into())
     }
 
+    /// A second one is rejected, because a thief of the issuer's key would replace the first.
+    pub(crate) fn add_recovery_key(
+        &mut self,
+        issuer: IssuerId,
+        key: PublicKey,
+    ) -> Result<(), Rejection> {
+        let principal = Principal::IssuerRecovery(issuer);
+        if self.keys.contains_key(&principal) {
+            return Err(Rejection::AlreadyRegistered(format!("the {principal}")));
+        }
+        self.set_key(principal, key)
+    }
+
     pub(crate) fn admit_auditor(&mut self, key: PublicKey) -> Result<u32, Rejection> {
         let id = self.auditor_count;
         check_capacity("auditors", usize::from(id) + 1, u16::MAX.into())?;
@@ -142,7 +155,7 @@ impl Directory {
         Ok(())
     }
 
-    fn check_new_key(&self, key: PublicKey) -> Result<(), Rejection> {
+    pub(super) fn check_new_key(&self, key: PublicKey) -> Result<(), Rejection> {
         if self.principals.contains_key(&key) {
             Err(build_key_conflict(key))
         } else if !key.is_valid() {
@@ -159,7 +172,7 @@ impl Directory {
         }
     }
 
-    fn insert_key(&mut self, principal: Principal, key: PublicKey) {
+    pub(super) fn insert_key(&mut self, principal: Principal, key: PublicKey) {
         self.member_keys.take();
         if let Some(previous_key) = self.keys.insert(principal, key) {
             self.principals.remove(&previous_key);

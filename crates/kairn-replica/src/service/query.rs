@@ -91,6 +91,14 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
                 |node: &Node| node.admission.lock().directory().list_activations();
             Answer::Activations(access.run_read(list_activations).await)
         }
+        Query::Quorum => {
+            if !access.may_read_reports() && !matches!(access.principal, Principal::Officer(_)) {
+                let message = "only the operator, its officers and auditors may read the quorum";
+                return Err(Status::permission_denied(message));
+            }
+            access.synchronize_admission().await?;
+            Answer::Quorum(access.node.get_directory().to_quorum_view())
+        }
         Query::Supply => issuer::get_supply(access).await?,
         Query::Movements { after_index, max_index } => {
             issuer::list_movements(access, after_index, max_index).await?

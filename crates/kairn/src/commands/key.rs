@@ -10,9 +10,10 @@ use anyhow::{Context, bail};
 use kairn_api::{RotationFiles, load_key};
 use kairn_client::ClientError;
 use kairn_platform::{FileSystem, LocalFileSystem};
-use kairn_protocol::{Command, Principal, PublicKey};
+use kairn_protocol::{Capability, Command, Principal, PublicKey};
 use serde_json::json;
 
+use super::operator::rules::require_capability;
 use crate::{output::Output, session::SessionArgs};
 
 #[derive(Debug, clap::Args)]
@@ -30,9 +31,14 @@ enum KeyCommand {
     /// Replace the key of the operator, an issuer or an auditor, or a recovery key, in the ledger
     /// and in its file. The old key stays in FILE.replaced-*. Safe to repeat after a failure
     Rotate,
-    /// Replace a member's lost or stolen signing key, and revoke its authorisations
+    /// As an issuer: register the offline key that can replace the issuer's own. Only the first one counts
+    AddRecovery {
+        /// The recovery key's public key, as `kairn keygen` printed it
+        public_key: PublicKey,
+    },
+    /// Replace a member's or an issuer's lost or stolen signing key, and revoke a member's authorisations
     Recover {
-        /// The member's offline recovery key
+        /// The offline recovery key
         #[arg(long, value_name = "FILE")]
         recovery_key: PathBuf,
         /// Where to write the new signing key. The file must not exist
@@ -62,6 +68,16 @@ pub fn run(args: KeyArgs, output: Output) -> anyhow::Result<()> {
                 print_new_key(&key_file, rotate_key(session, &key_file).await?)
             })
         }
+        KeyCommand::AddRecovery { public_key } => crate::block_on(async {
+            if !session.has_explicit_key() {
+                bail!("name the issuer's key with --key FILE or --as NAME");
+            }
+            let client = session.create_client("central-bank")?;
+            require_capability(&client, Capability::AssetServicing).await?;
+            client.execute(&Command::AddRecoveryKey { key: public_key }).await?;
+            let text = || format!("{public_key} is the issuer's recovery key");
+            output.print(&json!({ "recovery_key": public_key }), text)
+        }),
         KeyCommand::Recover { recovery_key, new_key } => crate::block_on(async {
             print_new_key(&new_key, recover_key(session, &recovery_key, &new_key).await?)
         }),
@@ -100,6 +116,7 @@ async fn rotate_key(session: &SessionArgs, key_file: &Path) -> anyhow::Result<Pu
             Ok(Principal::Replica(_)) => {
                 bail!("use `kairn operator replace-replica` for a replica")
             }
+            Ok(Principal::Officer(_)) => bail!("use `kairn operator set-quorum` for an officer"),
             Ok(principal) => break (client, principal),
             // An earlier attempt was applied, but did not get to replace the file; or a restore undid one.
             Err(error @ ClientError::UnknownKey(_)) => {
@@ -143,8 +160,10 @@ async fn recover_key(
 ) -> anyhow::Result<PublicKey> {
     let recovery_client = session.create_client_for_key(recovery_key_file)?;
     let principal = recovery_client.get_principal().await?;
-    let Principal::Recovery(member) = principal else {
-        bail!("{} is the key of {principal}, not a recovery key", recovery_key_file.display());
+    let owner = match principal {
+        Principal::Recovery(member) => Principal::Member(member),
+        Principal::IssuerRecovery(issuer) => Principal::Issuer(issuer),
+        _ => bail!("{} is the key of {principal}, not a recovery key", recovery_key_file.display()),
     };
     let (files, _lock) = lock_rotation_files(new_key_file)?;
     let name = new_key_file.display();
@@ -156,7 +175,7 @@ async fn recover_key(
     }
     let new_key = files.generate_candidate()?.public_key();
     let result = recovery_client.execute(&Command::RecoverKey { new_key }).await;
-    result.with_context(|| format!("cannot make {name} the key of member {member}"))?;
+    result.with_context(|| format!("cannot make {name} the key of {owner}"))?;
     files.install_candidate(files.get_new_key_file())?;
     Ok(new_key)
 }

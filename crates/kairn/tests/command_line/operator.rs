@@ -2,6 +2,7 @@
 
 mod deposits;
 mod early_deposits;
+mod quorum;
 mod replica_guards;
 mod settlement_control;
 

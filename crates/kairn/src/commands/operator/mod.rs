@@ -4,11 +4,13 @@ mod admission;
 mod backlog;
 pub mod gateways;
 mod genesis;
+mod proposal;
+mod quorum;
 mod replica_guards;
 mod replicas;
 pub mod rules;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use kairn_client::Client;
@@ -22,12 +24,17 @@ pub struct OperatorArgs {
     command: OperatorCommand,
     #[command(flatten)]
     session: SessionArgs,
+    /// With a quorum: write the command to this file for the officers, or send it once they have approved it
+    #[arg(long, global = true, value_name = "FILE")]
+    proposal: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Subcommand)]
 enum OperatorCommand {
     /// Write the network.toml of a new network, from the public keys of its founders
     CreateNetwork(genesis::CreateNetworkArgs),
+    /// As an officer, offline: sign the command in a proposal with --key
+    Approve(quorum::ApproveArgs),
     #[command(flatten)]
     Online(OnlineCommand),
 }
@@ -81,6 +88,10 @@ enum OnlineCommand {
     ReplaceReplica(replicas::ReplaceReplicaArgs),
     #[command(flatten)]
     Gateway(gateways::GatewayCommand),
+    /// Show the officers whose approvals the operator's commands need
+    Quorum,
+    /// Register or replace those officers. It needs --proposal, and the approvals of the current and the new ones
+    SetQuorum(quorum::SetQuorumArgs),
     /// Write a network.toml with the current replicas
     ExportNetwork { file: PathBuf },
 }
@@ -88,8 +99,11 @@ enum OnlineCommand {
 pub fn run(args: OperatorArgs, output: Output) -> anyhow::Result<()> {
     match args.command {
         OperatorCommand::CreateNetwork(args) => genesis::create_network(args, output),
+        OperatorCommand::Approve(approval) => {
+            quorum::approve_proposal(approval, &args.session, output)
+        }
         OperatorCommand::Online(command) => {
-            crate::block_on(run_online(command, &args.session, output))
+            crate::block_on(run_online(command, &args.session, args.proposal.as_deref(), output))
         }
     }
 }
@@ -97,16 +111,23 @@ pub fn run(args: OperatorArgs, output: Output) -> anyhow::Result<()> {
 async fn run_online(
     command: OnlineCommand,
     session: &SessionArgs,
+    proposal: Option<&Path>,
     output: Output,
 ) -> anyhow::Result<()> {
     use OnlineCommand::*;
-    let client: &Client = &session.create_client("operator")?.bind_to_current_state().await?;
+    let mut client: Client = session.create_client("operator")?.bind_to_current_state().await?;
     let principal = client.get_principal().await?;
-    let is_read = matches!(&command, Backlog | ExportNetwork { .. } | Parameters(_));
-    ensure!(
-        is_read || principal == Principal::Operator,
-        "this command needs the operator's key, and the key is that of {principal}"
-    );
+    let is_read = matches!(&command, Backlog | Quorum | ExportNetwork { .. } | Parameters(_));
+    if matches!(principal, Principal::Operator | Principal::Officer(_)) {
+        client =
+            quorum::attach_proposal(&client, proposal, matches!(command, SetQuorum(_))).await?;
+    } else {
+        ensure!(
+            is_read,
+            "this command needs the operator's key, and the key is that of {principal}"
+        );
+    }
+    let client = &client;
     match command {
         AdmitMember { files } => admission::admit_members(client, &files, output).await,
         AdmitIssuer { public_key: key } => {
@@ -136,6 +157,8 @@ async fn run_online(
         RemoveReplica(args) => replicas::remove_replica(client, args, output).await,
         ReplaceReplica(args) => replicas::replace_replica(client, args, output).await,
         Gateway(command) => gateways::run(client, command, output).await,
+        Quorum => quorum::show_quorum(client, output).await,
+        SetQuorum(args) => quorum::set_quorum(client, args, output).await,
         ExportNetwork { file } => replicas::export_network(client, session, &file, output).await,
     }
 }

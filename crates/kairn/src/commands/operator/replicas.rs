@@ -150,6 +150,11 @@ pub async fn replace_replica(
                  that, and repeat this command to finish"
             )));
         }
+        if let Err(ClientError::NotApproved(cause)) = result {
+            bail!(DefiniteFailure(format!(
+                "replica {old} was removed, and its successor is {cause}"
+            )));
+        }
         result
             .with_context(|| format!("replica {old} was removed; repeat this command to finish"))?;
     }
