@@ -17,6 +17,7 @@ A row with terms gets the first result that applies. The new steps are in bold.
 5. The rules of a new trade, and then the deferrals.
 6. **`UnknownPredecessor`** unless `after` is absent, or names a trade that has the same two parties in either role, a trade date from the retention floor on, and a batch that collected
    under rules 6. It follows the deferrals, so that a deferred predecessor does not cause a final rejection. A predecessor is always older, so no cycle can form.
+   After a loss of data it makes the id need a match, as `NoAgreement` does.
 
 A free delivery that the buyer submits, and a payment that the seller submits, are **unmatched under any agreement**. The agreement must still exist.
 
@@ -46,7 +47,7 @@ due date as 0.
 | no | after the days whose cut-off is at most t are removed, the first one's opening is at most t | its date, open | The day is in progress. The date becomes its date, and the due date rises to it. |
 | no | otherwise | the date, closed | First the date rises to the UTC date of t. |
 
-`SetCalendar` is rejected as `Invalid` unless `validate_calendar` accepts it. For a network's first calendar, the date is the UTC date of the ledger's clock. The command is also rejected if a day is before the date and has a cut-off after the
+`SetCalendar` is rejected as `Invalid` unless `validate_calendar` accepts it. For a network's first calendar, the date is the later of the due date and the UTC date of the ledger's clock. The command is also rejected if a day is before the date and has a cut-off after the
 confirmed time. Days before the date are ignored, and the others replace the calendar's. A day in progress stays, and takes the cut-off of the listed day with its date, if there is one. A calendar cannot be removed. `SetCalendar` and
 `ConfirmTime` are each ordered by their sequences, as `SetSchedule` is.
 

@@ -32,14 +32,15 @@ impl BusinessTime {
     /// `clock_date` is the UTC date of the ledger's clock.
     pub(crate) fn validate_days(&self, days: &[CalendarDay], clock_date: TradeDate) -> Validity {
         require_rule(validate_calendar(days).is_ok(), "the days are not a valid calendar")?;
-        let date = self.calendar.as_ref().map_or(clock_date, |calendar| calendar.date);
+        let date =
+            self.calendar.as_ref().map_or(clock_date.max(self.due_date), |calendar| calendar.date);
         let is_lost = |day: &CalendarDay| day.date < date && day.cutoff_ms > self.confirmed_ms;
         require_rule(!days.iter().any(is_lost), "a day that has not ended can no longer open")
     }
 
     pub(crate) fn set_days(&mut self, days: &[CalendarDay], clock_date: TradeDate) {
         let calendar = self.calendar.get_or_insert_with(|| Calendar {
-            date: clock_date,
+            date: clock_date.max(self.due_date),
             current_day: None,
             later_days: VecDeque::new(),
         });

@@ -1,10 +1,10 @@
 //! What `Admission` passes to `Settlement`, and what both answer to signers.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Capability, Certificate,
-    CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, InstructionOutcome, MemberId,
-    Outcome, Principal, PublicKey, ReplicaKey, RowResult, Rules, SignedCommand, TradeAcks,
-    TradeDate, TradeKey, TradeNumber,
+    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, BusinessDay, Capability,
+    Certificate, CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, InstructionOutcome,
+    MemberId, Outcome, Principal, PublicKey, ReplicaKey, RowResult, Rules, SignedCommand,
+    SplitRequest, TradeAcks, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::{
@@ -116,6 +116,10 @@ pub(crate) struct AdmittedFreeze {
     pub rules: Rules,
     /// From rules 6: the unmatched trades that have waited too long for `Admission` to keep them.
     pub hand_overs: Vec<BookChange>,
+    pub business_day: Option<BusinessDay>,
+    /// From rules 6: the latest settlement date that is due.
+    pub due_date: TradeDate,
+    pub index_floor: TradeDate,
 }
 
 /// How one batch retries rolled trades before rules 4.
@@ -227,11 +231,25 @@ pub(crate) enum Request {
     Withdraw(MemberId, AssetAmount),
     Authorise(MemberId, Vec<AssetAmount>),
     Revoke(MemberId, AssetId),
-    AuthoriseBatch { member: MemberId, authorisation: BatchAuthorisation, is_automatic: bool },
+    AuthoriseBatch {
+        member: MemberId,
+        authorisation: BatchAuthorisation,
+        is_automatic: bool,
+    },
     Instruct(MemberId, TradeNumber, Instruction),
     InstructEach(MemberId, Vec<TradeNumber>, Instruction),
     RequireMatch(MemberId, Vec<TradeNumber>),
-    InstructTrades { hand_overs: Vec<BookChange>, items: Vec<RoutedInstruction> },
+    InstructTrades {
+        hand_overs: Vec<BookChange>,
+        items: Vec<RoutedInstruction>,
+    },
+    /// The items have two numbers each, from `first_number` on.
+    SplitTrades {
+        party: MemberId,
+        hand_overs: Vec<BookChange>,
+        items: Vec<SplitRequest>,
+        first_number: TradeNumber,
+    },
 }
 
 #[derive(Debug)]

@@ -49,6 +49,11 @@ pub(crate) enum BookChange {
         party: MemberId,
     },
     Instruct(PartyInstruction),
+    /// `successor` has just been handed over, and names `predecessor` in `after`.
+    Link {
+        successor: TradeNumber,
+        predecessor: TradeNumber,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

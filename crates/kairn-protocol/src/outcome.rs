@@ -144,8 +144,6 @@ pub enum TradeRejection {
     PaddedTradeId,
     #[error("a party cancelled the trade with this trade_id before it was accepted")]
     Withdrawn,
-    #[error("the network's rules have no settlement_date, kind, after or allows_partial")]
-    UnsupportedTerms,
     #[error("settlement_date must be from trade_date to 1,100 days after it")]
     InvalidSettlementDate,
     #[error("a free delivery must have no amount")]

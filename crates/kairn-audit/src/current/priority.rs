@@ -39,9 +39,11 @@ fn list_debits(trade: &Trade) -> [(Position, i128); 2] {
 }
 
 impl Selection<'_> {
-    /// Every trade debits both of its parties, so such a trade cannot settle.
+    /// Returns whether the trade debits a party that stays out, and so cannot settle.
     pub(super) fn has_party_out(&self, trade: &Trade) -> bool {
-        get_parties(trade).iter().any(|party| self.stays_out[party.to_index()])
+        list_debits(trade)
+            .iter()
+            .any(|((party, _), size)| *size > 0 && self.stays_out[party.to_index()])
     }
 
     /// Returns the members that the close may debit.

@@ -304,7 +304,9 @@ impl Auditor {
                 }
             }
             RowResult::Rejected(rejection)
-                if is_retried_after_recovery(rejection) && self.is_recovering(submitter) =>
+                if (is_retried_after_recovery(rejection)
+                    || rejection == TradeRejection::UnknownPredecessor)
+                    && self.is_recovering(submitter) =>
             {
                 if let Some(record) = self.book.get_or_insert_id_record(submitter, id) {
                     record.needs_match = true;

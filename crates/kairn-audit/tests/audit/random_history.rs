@@ -64,7 +64,6 @@ fn list_seeds(first_seed: u64) -> Range<u64> {
 }
 
 #[test]
-#[ignore = "the ledger rejects optional terms, calendars and splits"]
 fn every_history_of_business_days_passes() {
     let seeds = list_seeds(FIRST_BUSINESS_DAY_SEED);
     audit_histories(seeds, EXPECTED_BUSINESS_DAY_VARIANTS, Capability::BusinessDay.first_rules());

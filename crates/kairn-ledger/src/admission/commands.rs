@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use kairn_protocol::{
     Agreement, ApprovedCommand, AssetAmount, AssetId, BatchAuthorisation, Capability, Command,
     Deposit, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit,
-    Rejection, RequestVersion, Rules, is_valid_deposit_reference,
-    limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
+    Rejection, RequestVersion, Rules, TradeNumber, is_valid_deposit_reference,
+    limits::{MAX_AMOUNT, MAX_BATCH_TRADES, MAX_COMMAND_ITEMS},
 };
 
 use super::{Admission, entry_index::EntryIndex};
@@ -174,6 +174,12 @@ impl Admission {
                 );
                 Request::InstructTrades { hand_overs, items }
             }
+            Command::SplitTrades(items) => {
+                check_item_count(items.len())?;
+                let first_number = self.reserve_trade_numbers(2 * items.len() as u32)?;
+                let hand_overs = self.get_intake_mut().hand_over_parents(member, &items);
+                Request::SplitTrades { party: member, hand_overs, items, first_number }
+            }
             Command::RequireMatch { trades } => {
                 check_item_count(trades.len())?;
                 Request::RequireMatch(member, trades)
@@ -270,6 +276,9 @@ impl Admission {
                 self.get_directory_mut().set_parameters(parameters, rules)?
             }
             Command::SetSchedule { first_close_ms } => {
+                if rules.has(Capability::BusinessDay) {
+                    self.business_clock.confirm_schedule(first_close_ms, self.pipeline.time_ms);
+                }
                 self.pipeline.max_collection_ms = None;
                 self.pipeline.state.next_close_ms = Some(first_close_ms)
             }
@@ -303,10 +312,25 @@ impl Admission {
                 self.get_directory_mut().remove_gateway(gateway)?
             }
             Command::AllowWithdrawals => self.recovery.blocks_withdrawals = false,
+            Command::SetCalendar(days) => {
+                self.business_clock.set_calendar(days, self.pipeline.time_ms)?
+            }
+            Command::ConfirmTime { time_ms } => self.business_clock.confirm_time(time_ms),
             Command::RewindClock => self.clock.is_rewind_due = true,
             _ => return Err(Rejection::NotPermitted),
         }
         Ok(decide_done(Effect::None))
+    }
+
+    /// Returns the first of `number_count` numbers of the collecting batch.
+    fn reserve_trade_numbers(&mut self, number_count: u32) -> Result<TradeNumber, Rejection> {
+        if self.pipeline.collecting_trade_count + number_count >= MAX_BATCH_TRADES {
+            let cause = "the collecting batch has no free trade numbers; repeat the request in the next batch";
+            return Err(Rejection::Invalid(cause.to_owned()));
+        }
+        let first_number = self.get_next_trade_number();
+        self.pipeline.collecting_trade_count += number_count;
+        Ok(first_number)
     }
 
     fn get_directory_mut(&mut self) -> &mut Directory {

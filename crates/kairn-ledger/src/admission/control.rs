@@ -165,6 +165,8 @@ impl Admission {
         }
         self.pipeline.max_collection_ms = Some(interval_ms);
         self.pipeline.collecting_trade_count = 0;
+        let business_day = (rules.has(Capability::BusinessDay))
+            .then(|| self.business_clock.date_batch(time_ms, self.pipeline.time_ms, parameters));
         if rules.has(Capability::ReversibleClock) {
             self.move_reversible_clock(time_ms, rules);
         } else {
@@ -185,6 +187,9 @@ impl Admission {
             close_time_ms,
             rules,
             hand_overs: hand_overs.unwrap_or_default(),
+            business_day: business_day.flatten(),
+            due_date: self.business_clock.get_due_date(),
+            index_floor,
             retry_rules: RetryRules::new(&self.directory, batch_id),
             certifies_trades: previous_rules.has(Capability::CertifiedTrades),
             activated_rules: (rules.has(Capability::NetworkNotices) && rules != previous_rules)

@@ -1,5 +1,6 @@
 //! The first stage: it decides whether a command applies, and gives each trade its batch.
 
+mod calendar;
 mod commands;
 mod control;
 mod entry_index;
@@ -20,14 +21,15 @@ use std::{
 };
 
 use kairn_protocol::{
-    Agreement, Capability, CertificateChain, Command, CommandStream, Genesis, HistoryEpoch,
-    HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome, PipelineState,
-    Principal, Receipt, Rejection, RequestVersion, Rules, TradeDate, TradeKey, TradeNumber,
-    TradeRecord,
+    Agreement, CalendarView, Capability, CertificateChain, Command, CommandStream, Genesis,
+    HistoryEpoch, HistoryEpochId, IndexChecksum, LogIndex, MemberId, NetworkView, Outcome,
+    PipelineState, Principal, Receipt, Rejection, RequestVersion, Rules, TradeDate, TradeKey,
+    TradeNumber, TradeRecord,
 };
 
 pub use self::intake::ExpectedMatches;
 use self::{
+    calendar::BusinessClock,
     control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
     intake::TradeIntake,
@@ -70,6 +72,7 @@ pub struct Admission {
     recovering_members: BTreeSet<MemberId>,
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
+    business_clock: BusinessClock,
 }
 
 #[derive(Debug)]
@@ -107,6 +110,7 @@ impl Admission {
             recovery: RecoveryState::default(),
             recovering_members: BTreeSet::new(),
             reported_date: TradeDate(0),
+            business_clock: BusinessClock::default(),
         })
     }
 
@@ -379,6 +383,10 @@ impl Admission {
         }
     }
 
+    pub fn to_calendar_view(&self) -> CalendarView {
+        self.business_clock.to_view()
+    }
+
     pub fn chain(&self) -> &CertificateChain {
         &self.pipeline.chain
     }
@@ -471,6 +479,7 @@ impl Admission {
         sections.insert("recovering_members", &self.recovering_members);
         self.legacy.write_sections(&mut sections);
         sections.insert("reported_date", &self.reported_date);
+        sections.insert("business_clock", &self.business_clock);
         sections.insert("gateways", &self.directory.gateways);
         sections.insert("quorum", &self.directory.quorum);
         let mut writer =
@@ -518,6 +527,7 @@ impl Admission {
             recovery: sections.take("recovery")?,
             recovering_members: sections.take("recovering_members")?,
             reported_date: sections.take("reported_date")?,
+            business_clock: sections.take("business_clock")?,
         };
         sections.finish().map(|()| admission)
     }

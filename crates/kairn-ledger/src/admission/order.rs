@@ -25,6 +25,8 @@ pub(super) enum Subject {
     Gateway(GatewayId),
     CounterpartyHold(MemberId),
     DefaultAgreement,
+    Calendar,
+    ConfirmedTime,
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
@@ -46,6 +48,8 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
         (Operator, Command::AddReplica(info)) => Subject::Replica(info.id),
         (Operator, Command::SetParameters(_)) => Subject::Parameters,
         (Operator, Command::SetSchedule { .. }) => Subject::Schedule,
+        (Operator, Command::SetCalendar(_)) => Subject::Calendar,
+        (Operator, Command::ConfirmTime { .. }) => Subject::ConfirmedTime,
         (Operator, Command::SetPaused { .. }) => Subject::Pause,
         (Operator, Command::ActivateRules { .. }) => Subject::Activation,
         (Operator, Command::SetGateway(info)) => Subject::Gateway(info.id),

@@ -3,8 +3,9 @@
 use std::ops::RangeInclusive;
 
 use kairn_protocol::{
-    AssetId, Capability, MemberId, Trade, TradeDate, TradeId, TradeKey, TradeRecord,
-    TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AssetId, Capability, MemberId, OptionalTerms, Trade, TradeDate, TradeId, TradeKey, TradeKind,
+    TradeRecord, TradeRejection, TradeTerms,
+    limits::{MAX_AMOUNT, MAX_SETTLEMENT_DAYS},
 };
 
 use crate::Directory;
@@ -27,18 +28,59 @@ pub(super) fn check_terms(
     submitter: MemberId,
     terms: &TradeTerms,
 ) -> Result<(), TradeRejection> {
-    if terms.counterparty.to_index() >= directory.member_count() {
-        Err(TradeRejection::UnknownMember)
-    } else if terms.counterparty == submitter {
-        Err(TradeRejection::SelfTrade)
-    } else if terms.instrument == AssetId::CASH
-        || terms.instrument.to_index() >= directory.asset_count()
-    {
+    check_counterparty(directory, submitter, terms.counterparty)?;
+    if terms.instrument == AssetId::CASH || terms.instrument.to_index() >= directory.asset_count() {
         Err(TradeRejection::UnknownInstrument)
     } else if !(1..=MAX_AMOUNT).contains(&terms.quantity) {
         Err(TradeRejection::InvalidQuantity)
     } else if !(1..=MAX_AMOUNT).contains(&terms.amount) {
         Err(TradeRejection::InvalidAmount)
+    } else {
+        Ok(())
+    }
+}
+
+/// Like [`check_terms`], for a row of `trade_date` that has `optional` terms.
+pub(super) fn check_optional_terms(
+    directory: &Directory,
+    (submitter, trade_date): (MemberId, TradeDate),
+    terms: &TradeTerms,
+    optional: &OptionalTerms,
+) -> Result<(), TradeRejection> {
+    match optional.kind {
+        TradeKind::Dvp => check_terms(directory, submitter, terms)?,
+        TradeKind::Free => {
+            check_terms(directory, submitter, &TradeTerms { amount: 1, ..*terms })?;
+            if terms.amount != 0 {
+                return Err(TradeRejection::AmountNotAllowed);
+            }
+        }
+        TradeKind::Payment => {
+            check_counterparty(directory, submitter, terms.counterparty)?;
+            if terms.instrument != AssetId::CASH || terms.quantity != 0 {
+                return Err(TradeRejection::SecuritiesNotAllowed);
+            } else if !(1..=MAX_AMOUNT).contains(&terms.amount) {
+                return Err(TradeRejection::InvalidAmount);
+            }
+        }
+    }
+    let dates = trade_date..=TradeDate(trade_date.0.saturating_add(MAX_SETTLEMENT_DAYS));
+    match optional.settlement_date.is_none_or(|date| dates.contains(&date)) {
+        true => Ok(()),
+        false => Err(TradeRejection::InvalidSettlementDate),
+    }
+}
+
+#[inline(always)]
+fn check_counterparty(
+    directory: &Directory,
+    submitter: MemberId,
+    counterparty: MemberId,
+) -> Result<(), TradeRejection> {
+    if counterparty.to_index() >= directory.member_count() {
+        Err(TradeRejection::UnknownMember)
+    } else if counterparty == submitter {
+        Err(TradeRejection::SelfTrade)
     } else {
         Ok(())
     }

@@ -55,10 +55,14 @@ pub(crate) fn for_each_row(
                 .iter()
                 .flatten()
                 .for_each(|row| visit_row(row.lookup_index, row.terms.counterparty)),
-            Payload::Rows(group) => group
-                .terms_rows
-                .iter()
-                .for_each(|row| visit_row(row.lookup_index, row.terms.counterparty)),
+            Payload::Rows(group) => {
+                for row in &group.terms_rows {
+                    visit_row(row.lookup_index, row.terms.counterparty);
+                    if let Some((_, index)) = row.get_predecessor() {
+                        visit_row(index, row.terms.counterparty);
+                    }
+                }
+            }
             Payload::Other(other) => {
                 other.id_lookups.iter().for_each(|index| visit_row(*index, signer))
             }

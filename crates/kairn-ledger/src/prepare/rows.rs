@@ -46,11 +46,21 @@ pub(crate) struct RowTerms {
     pub version: RequestVersion,
     pub is_held: bool,
     pub ignores_conflict: bool,
-    /// See [`TradeKey::summarize_terms`].
+    /// See [`TradeKey::summarize_terms`]. With optional terms, it is `match_digest` under a set top bit.
     pub terms_hash: u64,
     pub match_digest: MatchDigest,
     /// The trade's index in [`super::PreparedEntry::lookups`].
     pub lookup_index: u32,
+    /// That of the trade that `after` names, if the row has one.
+    predecessor_index: u32,
+}
+
+impl RowTerms {
+    /// Returns the trade date of the predecessor, and its index in [`super::PreparedEntry::lookups`].
+    #[inline(always)]
+    pub fn get_predecessor(&self) -> Option<(TradeDate, u32)> {
+        Some((self.optional_terms.as_ref()?.after.as_ref()?.0, self.predecessor_index))
+    }
 }
 
 impl PreparedRowGroup {
@@ -94,6 +104,12 @@ impl PreparedRowGroup {
             row.match_digest =
                 trade.compute_match_digest(trade_date, key, row.optional_terms.as_deref());
             row.lookup_index = add_lookup(trade_date, key);
+            if let Some(optional_terms) = &row.optional_terms {
+                row.terms_hash = u64::from_le_bytes(row.match_digest.0) | 1 << 63;
+                if let Some((date, trade_id)) = &optional_terms.after {
+                    row.predecessor_index = add_lookup(*date, trade_id.compute_key());
+                }
+            }
         }
         Ok(prepared)
     }
@@ -114,6 +130,7 @@ impl PreparedRowGroup {
             terms_hash: 0,
             match_digest: MatchDigest([0; 8]),
             lookup_index: 0,
+            predecessor_index: 0,
         });
         RowKind::Terms
     }

@@ -18,7 +18,7 @@ use std::{
 
 use kairn_protocol::{
     AccountView, Agreement, AssetId, BatchId, Capability, CertificateChain, Digest, EventBuffer,
-    Genesis, MemberBacklog, MemberId, TradeNumber,
+    Genesis, MemberBacklog, MemberId, TradeDate, TradeNumber,
 };
 
 pub use self::progress::{
@@ -210,6 +210,15 @@ impl Settlement {
     /// From rules 6, a trade for which [`crate::Admission::is_match_expected`] holds is pending too.
     pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
         dispatch!(&self.0, state => state.is_trade_pending(number))
+    }
+
+    /// Returns the earliest settlement date for which a matched trade waits. It is date 0 if a trade without
+    /// one waits for the opening.
+    pub fn find_awaited_date(&self) -> Option<TradeDate> {
+        match &self.0 {
+            ByRules::Legacy(_) => None,
+            ByRules::Current(state) => state.find_awaited_date(),
+        }
     }
 
     /// Returns the number of settled trades, cancelled ones included.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kairn_netting::Parallelism;
 use kairn_protocol::{
-    AgreementBacklog, BatchId, BatchReport, BatchResult, CertificateChain, Digest, MerkleTree,
+    AgreementBacklog, BatchId, BatchReport, BatchResult, BusinessDay, CertificateChain, Digest,
+    MerkleTree,
 };
 
 use crate::admitted::{AdmittedClose, Reply};
@@ -106,7 +107,7 @@ impl Proposal {
     pub(super) fn new(
         close: AdmittedClose,
         chain: &CertificateChain,
-        frozen: FrozenDigests,
+        (frozen, business_day): (FrozenDigests, Option<BusinessDay>),
         tree: &MerkleTree,
         (backlog, backlog_digest): (Vec<AgreementBacklog>, Digest),
         options: SettlementOptions,
@@ -123,7 +124,7 @@ impl Proposal {
             backlog_digest,
             next_signers: close.next_signers,
             context: close.context,
-            business_day: None,
+            business_day,
         };
         if options.has_wrong_result_fault {
             result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());

@@ -123,15 +123,17 @@ impl Collector {
         self.edges.prefetch_pair(trade.buyer, trade.seller);
     }
 
-    /// Moves all trades of `other` here. It copies only the smaller of the two, shard by shard.
-    pub fn append(&mut self, other: Self) {
-        self.edges.add_edges(&other.edges, 1);
-        for (shard, mut other) in self.shards.iter_mut().zip(other.shards) {
-            if shard.records.len() < other.records.len() {
-                std::mem::swap(shard, &mut other);
-            }
-            shard.records.append(&mut other.records);
+    /// Moves all trades of `others` here.
+    pub fn append_all(&mut self, others: Vec<Self>, parallelism: Parallelism) {
+        let mut parts = Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::new()));
+        for other in others {
+            self.edges.add_edges(&other.edges, 1);
+            parts.iter_mut().zip(other.shards).for_each(|(parts, shard)| parts.push(shard.records));
         }
+        parallelism.map(self.shards.iter_mut().zip(parts), |(shard, parts)| {
+            shard.records.reserve_exact(parts.iter().map(Vec::len).sum());
+            parts.into_iter().for_each(|records| shard.records.extend_from_slice(&records));
+        });
     }
 
     fn find_index(&mut self, shard: usize, number: TradeNumber) -> Option<u32> {

@@ -63,7 +63,7 @@ fn restore_batch(
     let mut collectors = [Collector::default(), Collector::default()];
     trades.iter().for_each(|it| collectors[traffic.rng.random_range(0..2)].add(it.0));
     let [mut collector, other] = collectors;
-    collector.append(other);
+    collector.append_all(vec![other], Parallelism::Sequential);
     let mut restored = collector.freeze(batch.batch_id(), batch.member_count(), parallelism);
     for (trade, _) in trades.into_iter().filter(|(_, is_withdrawn)| *is_withdrawn) {
         assert_eq!(restored.withdraw(&trade.trade), Some(trade));

@@ -66,8 +66,7 @@ impl Generator {
             }
             let partial = OptionalTerms { allows_partial: true, ..OptionalTerms::default() };
             Row::Terms(TermsRow {
-                optional_terms: (self.rng.random_bool(0.02) && self.has_business_steps)
-                    .then(|| Box::new(partial)),
+                optional_terms: self.rng.random_bool(0.02).then(|| Box::new(partial)),
                 is_held: self.rng.random_bool(0.08),
                 ignores_conflict: self.rng.random_bool(0.3),
                 ..TermsRow::new(trade_id, terms, self.draw_version(signer))

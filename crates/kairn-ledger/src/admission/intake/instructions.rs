@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kairn_protocol::{
-    InstructionOutcome, MemberId, PERMANENT_DATE, RequestVersion, TradeDate, TradeInstruction,
-    TradeKey, TradeReference,
+    InstructionOutcome, MemberId, PERMANENT_DATE, RequestVersion, SplitRequest, TradeDate,
+    TradeInstruction, TradeKey, TradeReference,
 };
 
 use super::TradeIntake;
@@ -55,6 +55,15 @@ impl TradeIntake {
         });
         let routed = routed.collect();
         (hand_overs, routed)
+    }
+
+    /// Lets `Settlement` tell an unmatched trade that `party` splits from one that does not exist.
+    pub fn hand_over_parents(
+        &mut self,
+        party: MemberId,
+        items: &[SplitRequest],
+    ) -> Vec<BookChange> {
+        items.iter().filter_map(|item| self.unmatched.hand_over_trade(item.trade, party)).collect()
     }
 
     fn instruct_id(

@@ -3,9 +3,9 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use kairn_protocol::{
-    AgreementMode, BatchId, Deferral, InstructionRecord, MatchDigest, MemberId, PERMANENT_DATE,
-    RowResult, Side, TradeDate, TradeInstruction, TradeNumber, TradeRecord, TradeRejection,
-    limits::MAX_BATCH_TRADES,
+    AgreementMode, BatchId, Capability, Deferral, InstructionRecord, MatchDigest, MemberId,
+    PERMANENT_DATE, RowResult, Side, TradeDate, TradeInstruction, TradeNumber, TradeRecord,
+    TradeRejection, limits::MAX_BATCH_TRADES,
 };
 
 use super::{
@@ -17,7 +17,7 @@ use crate::{
     Directory,
     admission::{
         entry_index::EntryIndex,
-        terms::{PAIR_QUOTA_DIVISOR, check_terms, create_record, is_padded},
+        terms::{PAIR_QUOTA_DIVISOR, check_optional_terms, check_terms, create_record, is_padded},
     },
     admitted::AdmittedRows,
     book_change::{BookChange, PartyInstruction, PartyRecords, SubmittedTrade},
@@ -122,12 +122,18 @@ impl Submission<'_> {
         if own_trade.is_none() {
             date_check?;
         }
-        if row.optional_terms.is_some() {
-            return Err(TradeRejection::UnsupportedTerms);
+        match &row.optional_terms {
+            None => check_terms(directory, submitter, &row.terms)?,
+            Some(optional) => {
+                check_optional_terms(directory, (submitter, self.trade_date), &row.terms, optional)?
+            }
         }
-        check_terms(directory, submitter, &row.terms)?;
         match own_trade {
-            Some(own) if own == self.create_record(row, own.number) => {
+            // The hashes of the first rules ignore optional terms.
+            Some(own)
+                if own == self.create_record(row, own.number)
+                    && (row.optional_terms.is_none() || own.terms_hash == row.terms_hash) =>
+            {
                 Ok(self.repeat_trade(row, own.number))
             }
             Some(own) => {
@@ -141,7 +147,12 @@ impl Submission<'_> {
                     self.check_new_trade(row).inspect_err(|it| self.note_rejection(row, *it))?;
                 Ok(match self.find_deferral(row.terms.counterparty) {
                     Some(deferral) => RowResult::Deferred(deferral),
-                    None => self.accept_trade(row, mode),
+                    None => {
+                        let predecessor = self
+                            .find_predecessor(row)
+                            .inspect_err(|it| self.note_rejection(row, *it))?;
+                        self.accept_trade(row, mode, predecessor)
+                    }
                 })
             }
         }
@@ -212,17 +223,25 @@ impl Submission<'_> {
         if self.index.find_member_trade(row.lookup_index, counterparty).is_some() {
             return Err(TradeRejection::ConflictingTerms);
         }
-        let needs_match = requires_match || own_record.is_some_and(|record| record.needs_match);
+        let debited_side = row.optional_terms.as_ref().and_then(|it| it.kind.get_debited_side());
+        let needs_match = requires_match
+            || own_record.is_some_and(|record| record.needs_match)
+            || debited_side.is_some_and(|side| side != row.terms.side);
         Ok(if needs_match { AgreementMode::Matched } else { mode })
     }
 
     /// After a loss of data, the counterparty cannot hold a trade that is rejected now, and accepted later.
     #[cold]
     fn note_rejection(&mut self, row: &RowTerms, rejection: TradeRejection) {
-        use TradeRejection::{AgreementLimitExceeded, MemberSuspended, NoAgreement};
+        use TradeRejection::{
+            AgreementLimitExceeded, MemberSuspended, NoAgreement, UnknownPredecessor,
+        };
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
         if self.rules.requires_match
-            && matches!(rejection, NoAgreement | AgreementLimitExceeded | MemberSuspended)
+            && matches!(
+                rejection,
+                NoAgreement | AgreementLimitExceeded | MemberSuspended | UnknownPredecessor
+            )
             && let Some(record) = self.id_records.get_or_insert_record(self.rules.submitter, id)
         {
             record.needs_match = true;
@@ -253,8 +272,30 @@ impl Submission<'_> {
         Some(deferral)
     }
 
+    /// Returns the number of the trade that the row's `after` names, if it has that term.
     #[inline(always)]
-    fn accept_trade(&mut self, row: &RowTerms, mode: AgreementMode) -> RowResult {
+    fn find_predecessor(&self, row: &RowTerms) -> Result<Option<TradeNumber>, TradeRejection> {
+        let Some((date, lookup_index)) = row.get_predecessor() else { return Ok(None) };
+        let GroupRules { directory, submitter, ref accepted_dates, .. } = self.rules;
+        // Replicas drop expired dates at different times, and earlier rules remember no cancellation.
+        let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&date);
+        let record = is_indexed.then(|| self.index.find_member_trade(lookup_index, submitter));
+        let record = record.flatten().filter(|record| {
+            is_party(record, row.terms.counterparty)
+                && directory
+                    .get_collection_rules(record.number.batch_id())
+                    .has(Capability::BusinessDay)
+        });
+        record.map(|record| Some(record.number)).ok_or(TradeRejection::UnknownPredecessor)
+    }
+
+    #[inline(always)]
+    fn accept_trade(
+        &mut self,
+        row: &RowTerms,
+        mode: AgreementMode,
+        predecessor: Option<TradeNumber>,
+    ) -> RowResult {
         let (submitter, number) =
             (self.rules.submitter, TradeNumber::new(self.batch_id, self.next_index));
         self.next_index += 1;
@@ -266,12 +307,17 @@ impl Submission<'_> {
             SubmittedTrade { trade: row.terms.to_trade(submitter, number), is_submitted_by_buyer };
         let (records, is_unmatched) =
             (self.take_records(row, &trade), mode == AgreementMode::Matched);
+        let is_handed_over = records.is_some() || predecessor.is_some();
         if is_unmatched {
-            let entry = UnmatchedTrade::new(trade, row.match_digest, records.is_some());
+            let entry = UnmatchedTrade::new(trade, row.match_digest, is_handed_over);
             self.unmatched.insert_trade(number, entry);
         }
-        if records.is_some() {
+        if is_handed_over {
             self.changes.push(BookChange::HandOver { trade, is_unmatched, records });
+            if let Some(predecessor) = predecessor {
+                self.changes.extend(self.unmatched.hand_over_trade(predecessor, submitter));
+                self.changes.push(BookChange::Link { successor: number, predecessor });
+            }
         } else if !is_unmatched {
             self.changes.push(BookChange::Add(trade));
         }

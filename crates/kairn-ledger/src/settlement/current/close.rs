@@ -50,7 +50,9 @@ impl CurrentSettlement {
         let batch_id = entry.batch_id;
         assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
         let batch = self.open_batches.pop_front().expect("a batch is funding");
-        self.record_answers(&batch);
+        if !self.book.get_funding_batch().0.is_closed {
+            self.record_answers(&batch);
+        }
         self.note_limiting_caps(&batch.caps);
 
         let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
@@ -100,7 +102,7 @@ impl CurrentSettlement {
         let proposal = Arc::new(Proposal::new(
             entry,
             &self.chain,
-            batch.digests,
+            (batch.digests, batch.business_day),
             &tree,
             backlog,
             self.options,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Event, EventBuffer, MemberId, Outcome, PartyMatch, PublicKey, Receipt, Rejection, Signature,
-    StreamId, SubmissionNotice, build_match_notices,
+    SplitRejection, SplitRequest, StreamId, SubmissionNotice, TradeNumber, TradeSplit,
+    build_match_notices,
 };
 
 use super::{CurrentSettlement, Member};
@@ -174,9 +175,21 @@ impl CurrentSettlement {
                 });
                 return Ok(Receipt::InstructionOutcomes(outcomes.collect()));
             }
+            Request::SplitTrades { party, hand_overs, items, first_number } => {
+                self.apply_changes(hand_overs, notices);
+                let results =
+                    items.into_iter().zip((first_number.0..).step_by(2)).map(|(item, number)| {
+                        self.split_trade(
+                            party,
+                            item,
+                            [number, number + 1].map(TradeNumber),
+                            notices,
+                        )
+                    });
+                return Ok(Receipt::Splits(results.collect()));
+            }
             Request::RequireMatch(member, numbers) => {
-                let trades =
-                    numbers.into_iter().filter_map(|it| self.book.require_match(member, it));
+                let trades = numbers.into_iter().flat_map(|it| self.book.require_match(member, it));
                 let changes = trades.flat_map(|trade| {
                     [trade.buyer, trade.seller].map(|party| (party, trade.number))
                 });
@@ -189,6 +202,22 @@ impl CurrentSettlement {
         Ok(Receipt::Done)
     }
 
+    fn split_trade(
+        &mut self,
+        party: MemberId,
+        request: SplitRequest,
+        numbers: [TradeNumber; 2],
+        notices: &mut Notices,
+    ) -> Result<TradeSplit, SplitRejection> {
+        let (split, parent) = self.book.split_trade(party, request, numbers)?;
+        self.accepted_trade_count += 2;
+        for party in [parent.buyer, parent.seller] {
+            self.members[party.to_index()].trade_hasher.add_split(&split);
+            notices.push((party, Event::TradeSplit(split)));
+        }
+        Ok(split)
+    }
+
     fn collect_rows(&mut self, rows: AdmittedRows, events: &mut EventBuffer) {
         let (submitter, trade_date) = (rows.submitter, rows.group.trade_date);
         for AcceptedRow { row, number, is_unmatched } in rows.iter_accepted() {
@@ -198,6 +227,13 @@ impl CurrentSettlement {
             for party in [submitter, receiver] {
                 let hasher = &mut self.members[party.to_index()].trade_hasher;
                 hasher.add_trade(number, trade_date, &row.trade_id, &trade.to_terms(party));
+            }
+            self.book.note_trade_date(trade_date);
+            if let Some(terms) = &row.optional_terms {
+                self.book.set_optional_terms(&trade, terms);
+                for party in [submitter, receiver] {
+                    self.members[party.to_index()].trade_hasher.add_optional_terms(terms);
+                }
             }
             if !self.options.skips_trade_events && !events.has_implicit_trades() {
                 let (trade_id, terms) = (row.trade_id, trade.to_terms(receiver));

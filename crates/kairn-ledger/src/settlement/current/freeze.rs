@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kairn_netting::close::{ByMember, CashCall};
 use kairn_protocol::{
-    AssetId, BatchId, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer, FundingCall,
-    MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
+    AssetId, BatchId, BusinessDay, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer,
+    FundingCall, MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
     compute_positions_digest,
 };
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct OpenBatch {
     pub batch_id: BatchId,
+    pub business_day: Option<BusinessDay>,
     pub digests: FrozenDigests,
     /// By member that was admitted before the `Freeze`, like `caps`.
     pub calls: Vec<OpenCall>,
@@ -52,7 +53,15 @@ impl CurrentSettlement {
         publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
     ) -> T {
         let AdmittedFreeze {
-            batch_id, time_ms, close_time_ms, activated_rules, hand_overs, ..
+            batch_id,
+            time_ms,
+            close_time_ms,
+            activated_rules,
+            hand_overs,
+            business_day,
+            due_date,
+            index_floor,
+            ..
         } = freeze;
         assert_eq!(batch_id, self.book.collecting_batch(), "the stages disagree on the phase");
         // These trades have no records, so there is nothing to tell.
@@ -61,9 +70,18 @@ impl CurrentSettlement {
         if let Some(version) = activated_rules {
             notify_members(self.members.len(), &Event::RulesActivated { version }, events);
         }
+        if let Some(business_day) = business_day {
+            notify_members(
+                self.members.len(),
+                &Event::BatchDated { batch_id, business_day },
+                events,
+            );
+        }
+        self.book.expire_cancellations(index_floor);
+        self.book.begin_freeze(due_date, business_day.is_none_or(|day| day.is_open));
 
-        let cash_calls = self.book.prepare_calls();
-        let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
+        let parallelism = self.options.choose_parallelism(self.book.count_freezing_trades());
+        let cash_calls = self.book.prepare_calls(parallelism);
         let (trades, positions) =
             (self.book.get_collecting_trades(), || self.book.compute_positions(parallelism));
         let (positions, listed) = parallelism
@@ -88,6 +106,9 @@ impl CurrentSettlement {
                 origin: None,
             });
         }
+        if business_day.is_some_and(|day| day.is_last) {
+            self.book.close_network();
+        }
 
         let batch_salt =
             compute_batch_salt(self.register.accounts.iter().map(|it| it.statement_salt));
@@ -95,6 +116,7 @@ impl CurrentSettlement {
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
         self.open_batches.push_back(OpenBatch {
             batch_id,
+            business_day,
             digests: FrozenDigests { close_time_ms, batch_salt, positions_digest },
             caps: vec![None; open_calls.len()],
             calls: open_calls,

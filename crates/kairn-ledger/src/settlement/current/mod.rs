@@ -20,7 +20,8 @@ use std::{
 
 use kairn_protocol::{
     AssetId, BacklogSummary, BatchId, BlockHasher, CertificateChain, Digest, Event, EventBuffer,
-    Genesis, MemberBacklog, MemberId, Outcome, Principal, StreamId, TradeKey, TradeNumber,
+    Genesis, MemberBacklog, MemberId, Outcome, Principal, StreamId, TradeDate, TradeKey,
+    TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -213,6 +214,10 @@ impl CurrentSettlement {
 
     pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
         self.book.is_trade_pending(number)
+    }
+
+    pub fn find_awaited_date(&self) -> Option<TradeDate> {
+        self.book.find_awaited_date()
     }
 
     pub fn settled_trade_count(&self) -> u64 {

@@ -146,7 +146,7 @@ impl LegacySettlement {
         let proposal = Arc::new(Proposal::new(
             close,
             &self.chain,
-            digests,
+            (digests, None),
             &tree,
             (backlog, backlog_digest),
             self.options,

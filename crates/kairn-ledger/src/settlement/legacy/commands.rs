@@ -169,7 +169,9 @@ impl LegacySettlement {
                 deposits.iter().for_each(|it| self.record_cover_change(it.member, it.asset));
                 return Ok(receipt);
             }
-            Request::InstructTrades { .. } => unreachable!("the request needs rules 6"),
+            Request::InstructTrades { .. } | Request::SplitTrades { .. } => {
+                unreachable!("the request needs rules 6")
+            }
             Request::Withdraw(member, withdrawal) => {
                 let reserved = self.get_reserved(member, withdrawal.asset);
                 self.register.withdraw_asset(member, withdrawal, reserved)?;

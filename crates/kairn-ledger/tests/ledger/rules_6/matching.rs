@@ -3,7 +3,7 @@
 use kairn_protocol::*;
 
 use super::network::*;
-use crate::network::{ALICE, BOB, BOND, CAROL, DONE, START_MS, TODAY, build_agreement};
+use crate::network::{ALICE, BOB, BOND, CAROL, DONE, START_MS, build_agreement};
 
 const PURCHASE: TradeTerms =
     TradeTerms { side: Side::Buy, counterparty: BOB, instrument: BOND, quantity: 10, amount: 100 };
@@ -102,18 +102,6 @@ fn default_agreement_is_matched_covers_later_members_and_yields_to_a_revocation(
         market.submit_row(ALICE, build_row("U", PURCHASE)),
         RowResult::Rejected(TradeRejection::NoAgreement)
     );
-}
-
-#[test]
-fn row_with_optional_terms_is_rejected_and_leaves_its_id_free() {
-    let mut market = Market::new(2, AgreementMode::Trusted);
-    let terms = OptionalTerms { settlement_date: Some(TODAY), ..OptionalTerms::default() };
-    let row = TermsRow { optional_terms: Some(Box::new(terms)), ..build_row("T", PURCHASE) };
-    assert_eq!(
-        market.submit_row(ALICE, row),
-        RowResult::Rejected(TradeRejection::UnsupportedTerms)
-    );
-    market.add_trade(ALICE, "T", PURCHASE);
 }
 
 #[test]

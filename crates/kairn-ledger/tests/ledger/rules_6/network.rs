@@ -12,6 +12,24 @@ pub fn build_row(trade_id: &str, terms: TradeTerms) -> TermsRow<TradeId> {
     TermsRow::new(TradeId::new(trade_id.as_bytes()).unwrap(), terms, RequestVersion(1))
 }
 
+pub fn add_terms(row: TermsRow<TradeId>, terms: OptionalTerms) -> TermsRow<TradeId> {
+    TermsRow { optional_terms: (!terms.is_empty()).then(|| Box::new(terms)), ..row }
+}
+
+pub fn build_dated_terms(day_count: u16) -> OptionalTerms {
+    OptionalTerms { settlement_date: Some(TradeDate(TODAY.0 + day_count)), ..Default::default() }
+}
+
+pub fn build_successor_terms(predecessor: &str) -> OptionalTerms {
+    let after = Some((TODAY, TradeId::new(predecessor.as_bytes()).unwrap()));
+    OptionalTerms { after, ..Default::default() }
+}
+
+/// Returns the Unix time of `hour`, `day_count` days after today.
+pub fn compute_time_ms(day_count: u16, hour: u64) -> u64 {
+    TradeDate(TODAY.0 + day_count).to_time_ms() + hour * 3_600_000
+}
+
 pub fn build_id(trade_id: &str) -> TradeReference {
     TradeReference::Id(TODAY, TradeId::new(trade_id.as_bytes()).unwrap())
 }
@@ -193,6 +211,29 @@ impl Market {
         get_accepted_number(self.submit_row(member, build_row(trade_id, terms)))
     }
 
+    #[track_caller]
+    pub fn add_trade_with_terms(
+        &mut self,
+        member: MemberId,
+        trade_id: &str,
+        (terms, optional_terms): (TradeTerms, OptionalTerms),
+    ) -> TradeNumber {
+        let row = add_terms(build_row(trade_id, terms), optional_terms);
+        get_accepted_number(self.submit_row(member, row))
+    }
+
+    pub fn split_trade(
+        &mut self,
+        member: MemberId,
+        trade: TradeNumber,
+        quantity: u64,
+    ) -> Result<[SplitChild; 2], SplitRejection> {
+        match self.send(member, 1, Command::SplitTrades(vec![SplitRequest { trade, quantity }])) {
+            Outcome::Applied(Receipt::Splits(results)) => results[0].map(|split| split.children),
+            other => panic!("expected the results of splits, got {other:?}"),
+        }
+    }
+
     pub fn instruct(
         &mut self,
         member: MemberId,
@@ -264,6 +305,23 @@ impl Market {
         self.answer_calls(batch_id);
         self.settle_batch(batch_id);
         batch_id
+    }
+
+    /// Like [`Self::run_batch`], with a `Freeze` at `time_ms`. Returns the batch's result.
+    pub fn run_batch_at(&mut self, time_ms: u64) -> BatchResult {
+        let batch_id = self.ledger.admission().pipeline().collecting_batch();
+        self.apply(Entry::Freeze { batch_id, time_ms });
+        self.answer_calls(batch_id);
+        self.apply(Entry::CloseFunding { batch_id });
+        let result = self.ledger.settlement().proposal().unwrap().result.clone();
+        self.apply(self.ledger.build_settle_entry().unwrap());
+        result
+    }
+
+    /// Like [`Self::run_batch_at`], after the operator has confirmed the time.
+    pub fn advance_to(&mut self, time_ms: u64) -> BatchResult {
+        self.operate(Command::ConfirmTime { time_ms });
+        self.run_batch_at(time_ms)
     }
 
     pub fn is_settled(&self, number: TradeNumber) -> bool {

@@ -10,12 +10,18 @@ type Nets = BTreeMap<(MemberId, AssetId), i128>;
 #[derive(Clone, Debug)]
 struct PendingTrade {
     trade: Trade,
+    /// The submitted trade from which this one descends, or itself.
+    root: Trade,
     trade_id: TradeId,
+    terms: OptionalTerms,
+    predecessor: Option<TradeNumber>,
     submitter: MemberId,
     is_unmatched: bool,
     holders: BTreeSet<MemberId>,
     cancellers: BTreeSet<MemberId>,
+    /// Whether the trade is cancelled or split.
     is_cancelled: bool,
+    is_split: bool,
     /// The batch that the trade has joined, unless it has been parked since.
     joined_batch: Option<BatchId>,
 }
@@ -39,6 +45,11 @@ pub struct Observer {
     calls: BTreeMap<(BatchId, MemberId), FundingCall>,
     authorisations: BTreeMap<(BatchId, MemberId), BatchAuthorisation>,
     last_closed: BatchId,
+    /// By party and id.
+    numbers: BTreeMap<(MemberId, String), TradeNumber>,
+    cancelled_roots: BTreeSet<TradeNumber>,
+    due_date: TradeDate,
+    closed_batches: BTreeSet<BatchId>,
     closed: Option<ClosedBatch>,
 }
 
@@ -64,8 +75,10 @@ impl Observer {
         &self.calls[&(batch_id, member)]
     }
 
-    pub fn get_trade_id(&self, number: TradeNumber) -> TradeId {
-        self.pending[&number].trade_id
+    /// Returns the id and the terms with which a pending trade, or its root, was submitted.
+    pub fn get_submission(&self, number: TradeNumber) -> (TradeId, Trade, OptionalTerms) {
+        let pending = &self.pending[&number];
+        (pending.trade_id, pending.root, pending.terms)
     }
 
     pub fn list_pending_trades(&self) -> Vec<Trade> {
@@ -75,6 +88,7 @@ impl Observer {
     /// Checks the events of the ledger's last entry, under rules 5 or 6. It checks only batches of rules 6.
     pub fn check_entry(&mut self, ledger: &Ledger) {
         let is_checked = ledger.admission().get_active_rules().has(Capability::EligibleTrades);
+        self.due_date = ledger.admission().to_calendar_view().due_date;
         let (mut frozen_batch, mut statements, mut report) = (None, Vec::new(), None);
         for (stream, event) in ledger.events().iter() {
             let member = MemberId(stream.0.wrapping_sub(1) as u16);
@@ -92,6 +106,7 @@ impl Observer {
             }
             self.forget_parked_trades();
         }
+        self.check_successors();
         if let Some(batch_id) = frozen_batch.filter(|_| is_checked) {
             self.check_calls(batch_id);
         }
@@ -120,15 +135,31 @@ impl Observer {
                 trade_id,
                 terms,
                 is_unmatched,
+                optional_terms,
                 ..
             }) => self.add_trade(
                 terms.to_trade(member, number),
-                trade_id,
+                (trade_id, optional_terms),
                 terms.counterparty,
                 is_unmatched,
             ),
-            Event::TradeReceived { number, trade_id, terms, .. } => {
-                self.add_trade(terms.to_trade(member, number), trade_id, terms.counterparty, false)
+            Event::TradeReceived { number, trade_id, terms, .. } => self.add_trade(
+                terms.to_trade(member, number),
+                (trade_id, Default::default()),
+                terms.counterparty,
+                false,
+            ),
+            Event::BatchDated { batch_id, business_day } => {
+                self.closed_batches.extend((!business_day.is_open).then_some(batch_id))
+            }
+            Event::CancelledWithPredecessor { trade } => {
+                let pending = self.pending.get_mut(&trade).unwrap();
+                pending.is_cancelled = true;
+                self.cancelled_roots.insert(pending.root.number);
+                assert!(self.cancelled_roots.contains(&pending.predecessor.unwrap()));
+            }
+            Event::TradeSplit(split) if self.pending[&split.parent].trade.buyer == member => {
+                self.split_trade(split)
             }
             Event::MatchChanged { trades, is_matched } => trades
                 .iter()
@@ -145,6 +176,7 @@ impl Observer {
                     && pending.is_unmatched
                     && party == pending.submitter;
                 pending.is_cancelled |= is_lone_cancellation || pending.cancellers.len() == 2;
+                self.cancelled_roots.extend(pending.is_cancelled.then_some(pending.root.number));
             }
             Event::RulesActivated { .. } => _ = self.unavailable.insert(member),
             Event::AvailabilityChanged { member, is_available: false } => {
@@ -179,12 +211,20 @@ impl Observer {
     fn add_trade(
         &mut self,
         trade: Trade,
-        trade_id: TradeId,
+        (trade_id, terms): (TradeId, OptionalTerms),
         submitter: MemberId,
         is_unmatched: bool,
     ) {
-        let (holders, cancellers, is_cancelled, joined_batch) = Default::default();
+        let (holders, cancellers, is_cancelled, is_split, joined_batch) = Default::default();
+        let predecessor = terms.after.map(|(_, id)| self.numbers[&(submitter, id.to_string())]);
+        for party in [trade.buyer, trade.seller] {
+            self.numbers.insert((party, trade_id.to_string()), trade.number);
+        }
         let pending = PendingTrade {
+            root: trade,
+            terms,
+            predecessor,
+            is_split,
             trade,
             trade_id,
             submitter,
@@ -198,6 +238,28 @@ impl Observer {
             self.pending.insert(trade.number, pending).is_none()
                 && !self.settled.contains(&trade.number)
         );
+    }
+
+    fn split_trade(&mut self, TradeSplit { parent, children }: TradeSplit) {
+        let parent = self.pending.get_mut(&parent).unwrap();
+        let template = PendingTrade { joined_batch: None, ..parent.clone() };
+        (parent.is_cancelled, parent.is_split) = (true, true);
+        let [first, second] = children.map(|child| child.to_trade(&template.trade));
+        assert!(!template.is_cancelled && template.terms.allows_partial);
+        assert_eq!(sum_trades([&first, &second]), sum_trades([&template.trade]));
+        for trade in [first, second] {
+            assert!(
+                self.pending
+                    .insert(trade.number, PendingTrade { trade, ..template.clone() })
+                    .is_none()
+            );
+        }
+    }
+
+    fn check_successors(&self) {
+        for pending in self.pending.values().filter(|pending| !pending.is_cancelled) {
+            assert!(pending.predecessor.is_none_or(|it| !self.cancelled_roots.contains(&it)));
+        }
     }
 
     fn is_eligible(unavailable: &BTreeSet<MemberId>, pending: &PendingTrade) -> bool {
@@ -216,10 +278,16 @@ impl Observer {
 
     /// Every eligible trade that is in no earlier batch joins, and the calls list and net exactly those.
     fn check_calls(&mut self, batch_id: BatchId) {
-        for pending in
-            self.pending.values_mut().filter(|it| Self::is_eligible(&self.unavailable, it))
-        {
-            pending.joined_batch.get_or_insert(batch_id);
+        let unsplit = self.pending.values().filter(|it| !it.is_split);
+        let pending_roots = BTreeSet::from_iter(unsplit.map(|it| it.root.number));
+        for pending in self.pending.values_mut() {
+            if Self::is_eligible(&self.unavailable, pending)
+                && !self.closed_batches.contains(&batch_id)
+                && pending.terms.settlement_date.is_none_or(|date| date <= self.due_date)
+                && pending.predecessor.is_none_or(|root| !pending_roots.contains(&root))
+            {
+                pending.joined_batch.get_or_insert(batch_id);
+            }
         }
         let is_joined = |pending: &PendingTrade| pending.joined_batch == Some(batch_id);
         let nets = sum_trades(self.pending.values().filter(|it| is_joined(it)).map(|it| &it.trade));
@@ -256,7 +324,10 @@ impl Observer {
             standing_caps
                 .extend(holdings.iter().map(|it| ((member, it.asset), it.standing_cap.into())));
         }
-        let candidates = candidates.map(|pending| pending.trade).collect();
+        let candidates = candidates
+            .filter(|_| !self.closed_batches.contains(&batch_id))
+            .map(|pending| pending.trade)
+            .collect();
         self.last_closed = batch_id;
         self.closed =
             Some(ClosedBatch { candidates, balances: self.balances.clone(), standing_caps });

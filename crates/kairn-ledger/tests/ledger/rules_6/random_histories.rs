@@ -1,13 +1,17 @@
 //! Random commands in every phase of overlapping batches.
 
+use std::collections::BTreeSet;
+
 use kairn_protocol::*;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::network::*;
-use crate::network::{CASH, build_purchase};
+use super::{calendar::build_day, network::*};
+use crate::network::{CASH, TODAY, build_purchase};
 
 const MEMBER_COUNT: u16 = 4;
+/// The days from today to the last one that the random steps reach.
+const LAST_DAY: u16 = 8;
 /// Two of the instruments share a shard of the close.
 const ASSETS: [AssetId; 4] = [CASH, AssetId(1), AssetId(2), AssetId(65)];
 
@@ -15,7 +19,11 @@ struct Generator {
     rng: ChaCha8Rng,
     market: Market,
     /// Each submitted id, with its terms. The number is that of its acceptance, if any.
-    trades: Vec<(String, Trade)>,
+    trades: Vec<(String, Trade, OptionalTerms)>,
+    /// Whether the history has optional terms, splits and a calendar.
+    has_business_days: bool,
+    /// The days since the first.
+    day_count: u16,
     step_index: u64,
 }
 
@@ -37,10 +45,70 @@ impl Generator {
     }
 
     /// Returns a recent trade, and one of its parties.
-    fn pick_trade(&mut self) -> Option<(String, Trade, MemberId)> {
-        let (trade_id, trade) =
+    fn pick_trade(&mut self) -> Option<(String, Trade, OptionalTerms, MemberId)> {
+        let (trade_id, trade, terms) =
             self.trades[self.trades.len().saturating_sub(25)..].choose(&mut self.rng)?.clone();
-        Some((trade_id, trade, *[trade.buyer, trade.seller].choose(&mut self.rng)?))
+        Some((trade_id, trade, terms, *[trade.buyer, trade.seller].choose(&mut self.rng)?))
+    }
+
+    /// Returns optional terms, and adapts `trade` to them.
+    fn pick_optional_terms(&mut self, trade: &mut Trade) -> OptionalTerms {
+        if !self.has_business_days {
+            return OptionalTerms::default();
+        }
+        let mut terms = OptionalTerms { allows_partial: self.rng.random(), ..Default::default() };
+        if self.rng.random_ratio(1, 3) {
+            let day_count = self.day_count + self.rng.random_range(0..3);
+            terms.settlement_date = build_dated_terms(day_count).settlement_date;
+        }
+        if let Some((trade_id, earlier, ..)) =
+            self.pick_trade().filter(|_| self.rng.random_ratio(1, 3))
+        {
+            (trade.buyer, trade.seller) = (earlier.seller, earlier.buyer);
+            terms.after = build_successor_terms(&trade_id).after;
+        }
+        match self.rng.random_range(0..8) {
+            0 => (terms.kind, trade.amount) = (TradeKind::Free, 0),
+            1 => (terms.kind, trade.instrument, trade.quantity) = (TradeKind::Payment, CASH, 0),
+            _ => {}
+        }
+        terms
+    }
+
+    fn split_trade(&mut self) {
+        let pending = self.market.observer.list_pending_trades();
+        let Some(trade) = pending.choose(&mut self.rng) else { return };
+        let party = if self.rng.random_ratio(9, 10) { trade.seller } else { trade.buyer };
+        _ = self.market.split_trade(party, trade.number, self.rng.random_range(0..=trade.quantity));
+    }
+
+    /// Instructs a pending trade by number, which reaches children too.
+    fn instruct_pending_trade(&mut self) {
+        let pending = self.market.observer.list_pending_trades();
+        let Some(trade) = pending.choose(&mut self.rng) else { return };
+        let instruction =
+            *[TradeInstruction::Hold, TradeInstruction::Cancel].choose(&mut self.rng).unwrap();
+        for party in [trade.buyer, trade.seller].into_iter().take(self.rng.random_range(1..3)) {
+            self.market.instruct(
+                party,
+                self.step_index,
+                TradeReference::Number(trade.number),
+                instruction,
+            );
+        }
+    }
+
+    /// Moves the next close to the cut-off, past it, or to the next opening.
+    fn advance_clock(&mut self) {
+        let view = self.market.ledger.admission().to_calendar_view();
+        let day = view.days.unwrap()[0];
+        let is_open = view.business_day.is_some_and(BusinessDay::stays_open);
+        let delay_ms = if self.rng.random() { 0 } else { 600_000 };
+        let first_close_ms = if is_open { day.cutoff_ms + delay_ms } else { day.opening_ms };
+        if day.date.0 < TODAY.0 + LAST_DAY {
+            self.day_count = day.date.0 - TODAY.0;
+            self.market.operate(Command::SetSchedule { first_close_ms });
+        }
     }
 
     fn submit_new_trade(&mut self) {
@@ -54,19 +122,20 @@ impl Generator {
         );
         let (mut trade, trade_id) =
             (terms.to_trade(buyer, TradeNumber(0)), format!("T{}", self.rng.random_range(0..400)));
-        let submitter = if self.rng.random() { buyer } else { seller };
+        let optional_terms = self.pick_optional_terms(&mut trade);
+        let submitter = if self.rng.random() { trade.buyer } else { trade.seller };
         let row = TermsRow {
             is_held: self.rng.random_ratio(1, 20),
-            ..build_row(&trade_id, trade.to_terms(submitter))
+            ..add_terms(build_row(&trade_id, trade.to_terms(submitter)), optional_terms)
         };
         if let RowResult::Accepted { number, .. } = self.market.submit_row(submitter, row) {
             trade.number = number;
         }
-        self.trades.push((trade_id, trade));
+        self.trades.push((trade_id, trade, optional_terms));
     }
 
     fn repeat_trade(&mut self) {
-        let Some((trade_id, mut trade, party)) = self.pick_trade() else { return };
+        let Some((trade_id, mut trade, optional_terms, party)) = self.pick_trade() else { return };
         trade.amount += u64::from(self.rng.random_ratio(1, 12));
         let (terms, version) = (trade.to_terms(party), RequestVersion(self.pick_version()));
         let row = match self.rng.random() {
@@ -74,16 +143,17 @@ impl Generator {
             false => Row::Terms(TermsRow {
                 version,
                 is_held: self.rng.random_ratio(1, 20),
-                ..build_row(&trade_id, terms)
+                ..add_terms(build_row(&trade_id, terms), optional_terms)
             }),
         };
         self.market.submit_rows(party, &[row]);
     }
 
     fn instruct_trade(&mut self) {
-        let Some((trade_id, trade, party)) = self.pick_trade() else { return };
-        let release =
-            TradeInstruction::Release { accepted_terms: Some(trade.compute_terms_digest(None)) };
+        let Some((trade_id, trade, terms, party)) = self.pick_trade() else { return };
+        let release = TradeInstruction::Release {
+            accepted_terms: Some(trade.compute_terms_digest(Some(&terms))),
+        };
         let instructions = [
             TradeInstruction::Hold,
             release,
@@ -148,7 +218,10 @@ impl Generator {
 
     fn apply_step(&mut self) {
         self.step_index += 1;
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..if self.has_business_days { 113 } else { 100 }) {
+            100..108 => self.split_trade(),
+            108..111 => self.instruct_pending_trade(),
+            111.. => self.advance_clock(),
             ..25 => self.submit_new_trade(),
             25..50 => self.repeat_trade(),
             50..62 => self.instruct_trade(),
@@ -179,27 +252,48 @@ impl Generator {
             ASSETS.into_iter().for_each(|asset| market.deposit(member, asset, 1_000_000));
         }
         for trade in market.observer.list_pending_trades() {
+            let (trade_id, root, terms) = market.observer.get_submission(trade.number);
             let release = TradeInstruction::Release {
-                accepted_terms: Some(trade.compute_terms_digest(None)),
+                accepted_terms: Some(root.compute_terms_digest(Some(&terms))),
             };
-            let trade_id = market.observer.get_trade_id(trade.number);
             for party in [trade.buyer, trade.seller] {
                 market.instruct(party, version, TradeReference::Number(trade.number), release);
-                market.submit_row(party, build_row(trade_id.as_str(), trade.to_terms(party)));
+                market.submit_row(
+                    party,
+                    add_terms(build_row(trade_id.as_str(), root.to_terms(party)), terms),
+                );
             }
         }
-        market.run_batch();
-        market.run_batch();
+        if self.has_business_days {
+            market
+                .operate(Command::SetSchedule { first_close_ms: compute_time_ms(LAST_DAY + 2, 8) });
+        }
+        // A chain of successors takes one batch for each link.
+        (0..if self.has_business_days { 16 } else { 2 }).for_each(|_| _ = market.run_batch());
     }
 }
 
-fn generate_history(seed: u64) -> Market {
-    let market = Market::new(MEMBER_COUNT, AgreementMode::Matched);
+/// With `has_business_days`, the ids stay in the retention window and the quotas are tight.
+fn build_parameters(has_business_days: bool) -> Parameters {
+    match has_business_days {
+        true => Parameters { retention_days: 30, max_pending_trades: 60, ..Parameters::default() },
+        false => Parameters::default(),
+    }
+}
+
+fn generate_history(seed: u64, has_business_days: bool) -> Market {
+    let mut market = Market::from_parameters(build_parameters(has_business_days))
+        .provision(MEMBER_COUNT, AgreementMode::Matched);
+    if has_business_days {
+        market.operate(Command::SetCalendar((0..=LAST_DAY + 2).map(build_day).collect()));
+    }
     let mut generator = Generator {
         rng: ChaCha8Rng::seed_from_u64(seed),
         market,
         trades: Vec::new(),
         step_index: 0,
+        has_business_days,
+        day_count: 0,
     };
     (0..600).for_each(|_| generator.apply_step());
     generator.drain_trades();
@@ -210,7 +304,7 @@ fn generate_history(seed: u64) -> Market {
 fn every_trade_becomes_final_once_and_each_batch_passes_the_observer() {
     let (mut settled_count, mut cancelled_count) = (0, 0);
     for seed in 0..40 {
-        let market = generate_history(seed);
+        let market = generate_history(seed, false);
         assert_eq!(market.observer.list_pending_trades(), [], "seed {seed}");
         assert_eq!(market.ledger.settlement().list_member_backlogs(), []);
         settled_count += market.observer.settled.len();
@@ -223,11 +317,45 @@ fn every_trade_becomes_final_once_and_each_batch_passes_the_observer() {
 }
 
 #[test]
+fn every_dated_linked_or_split_trade_becomes_final_once_and_frees_its_quota() {
+    let mut reasons = BTreeSet::new();
+    for seed in 0..std::env::var("KAIRN_FUZZ_SEEDS").map_or(30, |count| count.parse().unwrap()) {
+        let mut market = generate_history(seed, true);
+        assert_eq!(market.observer.list_pending_trades(), [], "seed {seed}");
+        assert_eq!(market.ledger.settlement().find_awaited_date(), None);
+        reasons.extend(market.observer.reasons.values().copied());
+
+        // Exactly a quarter of the quota fits again, and exactly the agreement's limit.
+        let limit = AgreementLimit::Value(15);
+        for (submitter, grantor) in
+            [(0, 1), (1, 2), (3, 0)].map(|it| (MemberId(it.0), MemberId(it.1)))
+        {
+            market.send(
+                grantor,
+                10_000,
+                Command::SetAgreements(vec![Agreement { submitter, limit }]),
+            );
+            let terms = build_purchase(grantor, ASSETS[1], 1, 1);
+            let rows =
+                (0..16).map(|index| Row::Terms(build_row(&format!("Q{submitter}-{index}"), terms)));
+            let results = market.submit_rows(submitter, &Vec::from_iter(rows));
+            assert!(
+                results[..15].iter().all(|it| matches!(it, RowResult::Accepted { .. })),
+                "seed {seed}"
+            );
+            assert_eq!(results[15], RowResult::Rejected(TradeRejection::AgreementLimitExceeded));
+        }
+    }
+    assert!(RollReason::ALL[12..].iter().all(|it| reasons.contains(it)), "got {reasons:?}");
+}
+
+#[test]
 fn replica_that_restarts_after_every_entry_has_the_same_events_and_snapshots() {
-    for seed in 100..104 {
+    for seed in 100..108 {
+        let has_business_days = seed >= 104;
         let [mut running, mut restarting] =
-            [(); 2].map(|()| Market::from_parameters(Parameters::default()).ledger);
-        for entry in generate_history(seed).log {
+            [(); 2].map(|()| Market::from_parameters(build_parameters(has_business_days)).ledger);
+        for entry in generate_history(seed, has_business_days).log {
             let [expected, actual] =
                 [&mut running, &mut restarting].map(|it| it.apply(entry.clone()).unwrap().replies);
             assert_eq!((actual, restarting.events()), (expected, running.events()), "seed {seed}");

@@ -15,14 +15,20 @@ const MAX_RANGE_COUNT: usize = 32;
 /// Why a trade is not eligible. If several causes apply, the first one here counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::settlement::current) enum ParkingCause {
+    Split,
     Cancelled,
     HeldByBoth,
     HeldByBuyer,
     HeldBySeller,
     AwaitsBuyer,
     AwaitsSeller,
+    NotDue,
+    AwaitsPredecessor,
     /// A party is suspended, or its node lacks the rules.
     PartyUnavailable,
+    NetworkClosed,
+    /// The number belongs to no trade, because its split was rejected.
+    UnusedNumber,
 }
 
 impl ParkingCause {
@@ -36,7 +42,12 @@ impl ParkingCause {
             Self::HeldBySeller => [CounterpartyHold, OwnHold],
             Self::AwaitsBuyer => [OwnUnmatched, CounterpartyUnmatched],
             Self::AwaitsSeller => [CounterpartyUnmatched, OwnUnmatched],
+            Self::NotDue => [NotDue; 2],
+            Self::AwaitsPredecessor => [AwaitsPredecessor; 2],
             Self::PartyUnavailable => [Suspended; 2],
+            Self::NetworkClosed => [NetworkClosed; 2],
+            Self::Split => [Split; 2],
+            Self::UnusedNumber => unreachable!("no statement lists an unused number"),
         }
     }
 }
@@ -65,6 +76,8 @@ impl TradeLocator {
 #[derive(Clone, Debug, Default)]
 pub(in crate::settlement::current) struct BatchTrades {
     pub batch_id: BatchId,
+    /// Whether the batch froze while the network was closed. It then has no trade, and tries no waiting one.
+    pub is_closed: bool,
     /// The trades that the batch accepted, by index in the batch.
     pub(super) accepted: Vec<TradeLocator>,
     /// For each of `accepted`: the last cause that kept it out of this batch, or `None` while it is in it.
@@ -106,12 +119,23 @@ impl BatchTrades {
         kairn_protocol::prefetch_line(&self.causes, number.index_in_batch() as usize);
     }
 
+    /// Leaves the batch's next number without a trade.
+    pub(super) fn skip_number(&mut self, number: TradeNumber) {
+        self.accept_trade(&Trade { number, ..Trade::default() }, MemberId(0));
+        self.omit_trade(number, ParkingCause::UnusedNumber);
+    }
+
     #[inline]
     pub(super) fn add_trade(&mut self, trade: &Trade) {
-        if trade.number.batch_id() == self.batch_id {
-            self.causes[trade.number.index_in_batch() as usize] = None;
+        self.add_locator(trade.number, TradeLocator::new(trade));
+    }
+
+    #[inline]
+    pub(super) fn add_locator(&mut self, number: TradeNumber, locator: TradeLocator) {
+        if number.batch_id() == self.batch_id {
+            self.causes[number.index_in_batch() as usize] = None;
         } else {
-            self.earlier.insert(trade.number, TradeLocator::new(trade));
+            self.earlier.insert(number, locator);
         }
     }
 
@@ -172,7 +196,9 @@ impl BatchTrades {
             while bits != 0 {
                 let index = first_index + bits.trailing_zeros() as usize;
                 let number = TradeNumber::new(self.batch_id, index as u32);
-                visit(number, self.accepted[index], self.causes[index]);
+                if self.causes[index] != Some(ParkingCause::UnusedNumber) {
+                    visit(number, self.accepted[index], self.causes[index]);
+                }
                 bits &= bits - 1;
             }
         }

@@ -11,7 +11,7 @@ use kairn_netting::{
 };
 use kairn_protocol::{AssetId, MemberId, TradeNumber};
 
-use super::{BatchTrades, Book};
+use super::{BatchTrades, Book, TermsFlag};
 use crate::book_change::SubmittedTrade;
 
 #[derive(Clone, Debug)]
@@ -43,8 +43,8 @@ impl Book {
     /// Records `close`, which must be that of the oldest frozen batch.
     pub fn record_close(&mut self, close: Close, parallelism: Parallelism) {
         let (trades, batch) = self.frozen.pop_front().expect("a batch is funding");
-        let unapplied =
-            Some(UnappliedChanges { batch: Arc::new(batch), cover_changes: Vec::new() });
+        let unapplied = (!trades.is_closed)
+            .then(|| UnappliedChanges { batch: Arc::new(batch), cover_changes: Vec::new() });
         self.closed = Some(ClosedTrades { trades, close: Arc::new(close), parallelism, unapplied });
     }
 
@@ -83,6 +83,7 @@ impl Book {
             self.remove_parked(number);
             self.records.remove(number);
             self.cancelled.remove(&number);
+            self.splits.remove_parent(number);
         }
         self.update_backlog();
         let ClosedTrades { trades, close, parallelism, .. } =
@@ -99,5 +100,46 @@ impl Book {
         let instructed = recent.chain(earlier).chain(changed.into_iter().flatten());
         let settled: Vec<_> = instructed.filter(|number| !self.is_trade_pending(*number)).collect();
         settled.into_iter().for_each(|number| _ = self.records.remove(number));
+        if !self.terms.is_empty() {
+            self.remove_final_terms(&trades, &close, cancelled);
+        }
+    }
+
+    /// Forgets the optional terms of the final trades, and releases their successors.
+    fn remove_final_terms(
+        &mut self,
+        trades: &BatchTrades,
+        close: &Close,
+        cancelled: &[SubmittedTrade],
+    ) {
+        let changes = close.shards.iter().flat_map(|shard| &shard.trade_changes);
+        let (mut rolled, mut others) = (Vec::new(), Vec::new());
+        for change in changes.filter(|it| self.terms.find_entry(it.number).is_some()) {
+            match change.blocker {
+                Some(_) => rolled.push(change.number),
+                None => others.push(change.number),
+            }
+        }
+        rolled.sort_unstable();
+        others.extend(cancelled.iter().map(|submitted| submitted.trade.number));
+        others.sort_unstable();
+
+        let own = self.terms.iter_numbers(TradeNumber::new(trades.batch_id, 0));
+        let own = own.take_while(|number| number.batch_id() == trades.batch_id);
+        let own = Vec::from_iter(own.filter(|number| trades.find_locator(*number).is_some()));
+        let mut rolled = rolled.into_iter().peekable();
+        let settled = trades.iter_earlier().map(|(number, _)| number).chain(own).filter(|number| {
+            while rolled.next_if(|it| it < number).is_some() {}
+            rolled.peek() != Some(number)
+        });
+        let mut linked = self.terms.remove_entries(settled);
+        linked.extend(self.terms.remove_entries(others));
+        for (number, terms) in linked {
+            let predecessor = match terms.has_flag(TermsFlag::IsChild) {
+                true => self.splits.finish_child(number),
+                false => Some(number),
+            };
+            predecessor.into_iter().for_each(|it| self.release_successors(it));
+        }
     }
 }

@@ -33,7 +33,7 @@ impl Book {
                 if let Some(records) = records {
                     self.records.insert(trade.number, *records);
                     for (party, record) in [trade.buyer, trade.seller].into_iter().zip(*records) {
-                        if record.is_holding(|| trade.compute_terms_digest(None)) {
+                        if record.is_holding(|| self.terms.compute_digest(&trade)) {
                             notices.push((party, Event::IdHoldApplied { trade: trade.number }));
                             notices.push(build_counterparty_notice(
                                 &trade,
@@ -45,24 +45,44 @@ impl Book {
                 }
                 self.place_trade(ParkedTrade { submitted, age: NO_AGE, is_unmatched });
             }
-            BookChange::Confirm { trade, party } => {
-                if let Some(&parked) = self.parked.get(trade.number)
-                    && parked.is_unmatched
-                    && parked.submitted.get_parties()[1] == party
-                    && parked.submitted.trade == trade
-                {
-                    add_match(&parked.submitted);
-                    self.update_trade(ParkedTrade { is_unmatched: false, ..parked });
+            BookChange::Confirm { trade, party }
+                if self.splits.find_root_trade(trade.number) == Some(trade) =>
+            {
+                for number in self.splits.list_unsplit_trades(trade.number) {
+                    self.confirm_trade(number, party, |_| true).inspect(&mut add_match);
                 }
+            }
+            BookChange::Confirm { trade, party } => {
+                self.confirm_trade(trade.number, party, |terms| *terms == trade).inspect(add_match);
+            }
+            BookChange::Link { successor, predecessor } => {
+                self.link_trade(successor, predecessor, notices)
             }
             BookChange::Instruct(instruction) => self.apply_row_instruction(instruction, notices),
         }
     }
 
+    /// Matches the trade, and returns it, if it waits for `party` and `has_terms` accepts it.
+    fn confirm_trade(
+        &mut self,
+        number: TradeNumber,
+        party: MemberId,
+        has_terms: impl FnOnce(&Trade) -> bool,
+    ) -> Option<SubmittedTrade> {
+        let parked = *self.parked.get(number)?;
+        let is_awaited = parked.is_unmatched && parked.submitted.get_parties()[1] == party;
+        (is_awaited && has_terms(&parked.submitted.trade)).then(|| {
+            self.update_trade(ParkedTrade { is_unmatched: false, ..parked });
+            parked.submitted
+        })
+    }
+
     /// A row's result does not say whether it held the trade, so its party gets a notice too.
     fn apply_row_instruction(&mut self, instruction: PartyInstruction, notices: &mut Notices) {
         let PartyInstruction { number: trade, party, .. } = instruction;
-        if let InstructionOutcome::Applied(_) = self.apply_instruction(instruction, notices) {
+        if let InstructionOutcome::Applied(_) = self.apply_instruction(instruction, notices)
+            && !self.splits.has_family(trade)
+        {
             notices.push(match instruction.instruction {
                 TradeInstruction::Dispute => (party, Event::ConflictHeld { trade }),
                 _ => (party, Event::IdHoldApplied { trade }),
@@ -75,6 +95,9 @@ impl Book {
         instruction: PartyInstruction,
         notices: &mut Notices,
     ) -> InstructionOutcome {
+        if let Some(descendants) = self.splits.find_descendants(instruction.number) {
+            return self.instruct_descendants(instruction, descendants, notices);
+        }
         let PartyInstruction { number, party, instruction, version } = instruction;
         let found = match self.find_instructable_trade(party, number) {
             Ok(found) => found,
@@ -94,8 +117,7 @@ impl Book {
             return InstructionOutcome::NotDisputable;
         }
 
-        let (side, compute_terms) =
-            (usize::from(party == trade.seller), || trade.compute_terms_digest(None));
+        let side = usize::from(party == trade.seller);
         let mut records = self.records.get(number).copied().unwrap_or_default();
         let before = records[side];
         let is_latest = records[side].apply_instruction(instruction, version);
@@ -105,6 +127,7 @@ impl Book {
         self.records.insert(number, records);
         self.update_trade(found);
 
+        let compute_terms = || self.terms.compute_digest(&trade);
         let (record, is_holding) = (records[side], records[side].is_holding(compute_terms));
         // The submitter's repeated cancellation completes that of a trade that has become unmatched.
         let change = if record.is_cancel_requested() != before.is_cancel_requested()
@@ -122,6 +145,7 @@ impl Book {
             TradeInstruction::Hold | TradeInstruction::Cancel => is_latest,
         };
         if self.cancelled.contains(&number) {
+            self.propagate_cancellation(number, notices);
             InstructionOutcome::Cancelled(number)
         } else if has_effect {
             InstructionOutcome::Applied(number)
@@ -130,8 +154,14 @@ impl Book {
         }
     }
 
-    /// Makes a trade that the counterparty of `party` submitted unmatched. Returns it if that changed it.
-    pub fn require_match(&mut self, party: MemberId, number: TradeNumber) -> Option<Trade> {
+    /// Makes a trade that the counterparty of `party` submitted unmatched, or its descendants. Returns those
+    /// that this changed.
+    pub fn require_match(&mut self, party: MemberId, number: TradeNumber) -> Vec<Trade> {
+        let numbers = self.splits.list_unsplit_trades(number);
+        numbers.into_iter().filter_map(|number| self.unmatch_trade(party, number)).collect()
+    }
+
+    fn unmatch_trade(&mut self, party: MemberId, number: TradeNumber) -> Option<Trade> {
         let found = self.find_instructable_trade(party, number).ok()?;
         if found.is_unmatched
             || found.submitted.get_parties()[0] == party
@@ -144,7 +174,7 @@ impl Book {
     }
 
     /// Another member's trade gets the same answer as one that does not exist.
-    fn find_instructable_trade(
+    pub(super) fn find_instructable_trade(
         &mut self,
         party: MemberId,
         number: TradeNumber,

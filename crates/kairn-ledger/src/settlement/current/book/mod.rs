@@ -3,20 +3,31 @@
 
 mod batch_trades;
 mod closed_trades;
+mod dated_trades;
 mod instructions;
+mod links;
+mod opening;
 mod phases;
 mod snapshot;
+mod splits;
+mod terms;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch};
-use kairn_protocol::{BatchId, MemberBacklog, MemberId, Trade, TradeNumber};
+use kairn_protocol::{BatchId, MemberBacklog, MemberId, OptionalTerms, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
-use self::closed_trades::ClosedTrades;
 pub(super) use self::{
     batch_trades::{BatchTrades, ParkingCause},
     snapshot::BookSnapshot,
+};
+use self::{
+    closed_trades::ClosedTrades,
+    links::Links,
+    opening::Schedule,
+    splits::Splits,
+    terms::{TermsFlag, TermsTable},
 };
 use crate::{
     book_change::{BookChange, PairTotal, PartyRecords, SubmittedTrade},
@@ -54,16 +65,21 @@ pub(super) struct Book {
     closed: Option<ClosedTrades>,
     /// It may lack the changes of `closed`. Call [`Self::update_backlog`] before using it.
     backlog: Backlog,
+    /// The parked trades, except those of `schedule`.
     parked: TradeMap<ParkedTrade>,
     /// By party, the sum of `parked`.
     parked_totals: Vec<PairTotal>,
     records: TradeMap<PartyRecords>,
-    /// The parked trades that both parties have cancelled. They leave once a statement has listed them.
+    /// The parked trades that are cancelled or split. They leave once a statement has listed them.
     cancelled: BTreeSet<TradeNumber>,
     /// By member: whether its trades may be eligible.
     is_available: Vec<bool>,
     /// A member has become available, so the next `Freeze` reads all parked trades.
     is_scan_due: bool,
+    terms: TermsTable,
+    schedule: Schedule,
+    links: Links,
+    splits: Splits,
 }
 
 impl Book {
@@ -80,6 +96,10 @@ impl Book {
             cancelled: BTreeSet::new(),
             is_available: Vec::new(),
             is_scan_due: false,
+            terms: TermsTable::default(),
+            schedule: Schedule::default(),
+            links: Links::default(),
+            splits: Splits::default(),
         }
     }
 
@@ -107,6 +127,12 @@ impl Book {
         self.collecting.accept_trade(trade, submitter);
     }
 
+    /// Follows [`Self::accept_trade`] for a trade that is not plain.
+    #[inline]
+    pub fn set_optional_terms(&mut self, trade: &Trade, terms: &OptionalTerms) {
+        self.terms.insert_terms(trade, terms);
+    }
+
     /// Starts to load what `change` will update, for a caller that has several to apply.
     #[inline]
     pub fn prefetch_change(&self, change: &BookChange) {
@@ -120,11 +146,7 @@ impl Book {
     #[inline]
     pub fn add_trade(&mut self, submitted: SubmittedTrade) {
         let parked = ParkedTrade { submitted, age: NO_AGE, is_unmatched: false };
-        if self.are_parties_available(&submitted.trade) {
-            self.collect_trade(parked);
-        } else {
-            self.park_trade(parked, ParkingCause::PartyUnavailable);
-        }
+        self.place_with_cause(parked, self.find_external_cause(&submitted.trade));
     }
 
     /// Returns whether that changed anything.
@@ -153,12 +175,15 @@ impl Book {
         let frozen = self.frozen.iter().map(|(trades, _)| trades);
         let mut batches = frozen.chain([&self.collecting]);
         self.parked.get(number).is_some()
+            || self.find_dated(number).is_some()
+            || self.splits.has_family(number)
             || batches.any(|trades| trades.find_locator(number).is_some())
             || self.backlog.find_trade(number).is_some()
             || self.closed.as_ref().is_some_and(|closed| closed.find_parties(number).is_some())
     }
 
-    /// Returns the members that have waiting or parked trades, in descending order of value.
+    /// Returns the members that have waiting or parked trades, in descending order of value. It omits the
+    /// trades that only wait for their date or for the opening.
     pub fn list_member_backlogs(&self) -> Vec<MemberBacklog> {
         let backlogs = iter_member_ids().take(self.is_available.len()).map(|member| {
             let parked = self.parked_totals.get(member.to_index()).copied().unwrap_or_default();
@@ -183,8 +208,9 @@ impl Book {
         let SubmittedTrade { trade, is_submitted_by_buyer } = parked.submitted;
         let records = self.records.get(trade.number).copied().unwrap_or_default();
         let is_holding =
-            records.map(|record| record.is_holding(|| trade.compute_terms_digest(None)));
+            records.map(|record| record.is_holding(|| self.terms.compute_digest(&trade)));
         Some(match is_holding {
+            _ if self.terms.has_flag(trade.number, TermsFlag::IsSplit) => ParkingCause::Split,
             _ if records.iter().all(|record| record.is_cancel_requested()) => {
                 ParkingCause::Cancelled
             }
@@ -193,14 +219,32 @@ impl Book {
             [false, true] => ParkingCause::HeldBySeller,
             _ if parked.is_unmatched && is_submitted_by_buyer => ParkingCause::AwaitsSeller,
             _ if parked.is_unmatched => ParkingCause::AwaitsBuyer,
-            _ if !self.are_parties_available(&trade) => ParkingCause::PartyUnavailable,
-            _ => return None,
+            _ => return self.find_external_cause(&trade),
         })
+    }
+
+    /// Returns the first cause that does not depend on a submission or an instruction.
+    #[inline]
+    fn find_external_cause(&self, trade: &Trade) -> Option<ParkingCause> {
+        if let Some(terms) = self.terms.find_entry(trade.number) {
+            if terms.settlement_date > self.schedule.due_date {
+                return Some(ParkingCause::NotDue);
+            } else if terms.has_flag(TermsFlag::AwaitsPredecessor) {
+                return Some(ParkingCause::AwaitsPredecessor);
+            }
+        }
+        (!self.are_parties_available(trade)).then_some(ParkingCause::PartyUnavailable)
     }
 
     /// Collects or parks a trade that is in no other place.
     fn place_trade(&mut self, parked: ParkedTrade) {
-        match self.find_parking_cause(&parked) {
+        self.place_with_cause(parked, self.find_parking_cause(&parked));
+    }
+
+    /// A closed network keeps a trade from joining a batch, but withdraws none.
+    #[inline]
+    fn place_with_cause(&mut self, parked: ParkedTrade, cause: Option<ParkingCause>) {
+        match cause.or(self.schedule.is_closed.then_some(ParkingCause::NetworkClosed)) {
             Some(cause) => self.park_trade(parked, cause),
             None => self.collect_trade(parked),
         }
@@ -218,7 +262,11 @@ impl Book {
         let number = parked.submitted.trade.number;
         let frozen = self.frozen.iter_mut().map(|(trades, _)| trades);
         frozen.chain([&mut self.collecting]).for_each(|trades| trades.omit_trade(number, cause));
-        self.cancelled.extend((cause == ParkingCause::Cancelled).then_some(number));
+        match cause {
+            ParkingCause::NotDue | ParkingCause::NetworkClosed => return self.insert_dated(parked),
+            ParkingCause::Cancelled | ParkingCause::Split => _ = self.cancelled.insert(number),
+            _ => {}
+        }
         self.insert_parked(parked);
     }
 
@@ -245,8 +293,8 @@ impl Book {
 
     /// Returns a trade that no close has selected.
     fn find_trade(&mut self, number: TradeNumber) -> Option<ParkedTrade> {
-        if let Some(parked) = self.parked.get(number) {
-            return Some(*parked);
+        if let Some(parked) = self.parked.get(number).copied().or_else(|| self.find_dated(number)) {
+            return Some(parked);
         }
         let find_key =
             |trades: &BatchTrades| Some(trades.find_locator(number)?.to_search_key(number));
@@ -264,7 +312,7 @@ impl Book {
     /// Moves a trade from [`Self::find_trade`] to where it belongs, after a change of it or of its records.
     fn update_trade(&mut self, changed: ParkedTrade) {
         let trade = &changed.submitted.trade;
-        if self.remove_parked(trade.number).is_some() {
+        if self.remove_parked(trade.number).is_some() || self.remove_dated(trade.number) {
             self.place_trade(changed);
         } else if let Some(cause) = self.find_parking_cause(&changed) {
             let is_collecting = self.collecting.find_locator(trade.number).is_some();

@@ -3,7 +3,7 @@
 use kairn_netting::{
     Cover, Parallelism,
     close::{
-        ByMember, CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
+        Backlog, ByMember, CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
         close_covered_batch, compute_cash_calls, compute_positions,
     },
 };
@@ -16,6 +16,11 @@ use crate::{
 };
 
 impl Book {
+    /// Like [`Self::count_eligible_trades`], with the trades that the next `Freeze` finds due.
+    pub fn count_freezing_trades(&self) -> usize {
+        self.count_eligible_trades() + self.schedule.count_due_trades()
+    }
+
     pub fn count_eligible_trades(&self) -> usize {
         let frozen = self.frozen.iter().map(|(_, batch)| batch.count_trades());
         self.collector.count_trades() + frozen.sum::<usize>() + self.backlog.count_trades()
@@ -23,7 +28,7 @@ impl Book {
 
     /// Completes the collecting batch, and returns each member's cash figures. The book must not change
     /// between this and [`Self::freeze_batch`].
-    pub fn prepare_calls(&mut self) -> Vec<CashCall> {
+    pub fn prepare_calls(&mut self, parallelism: Parallelism) -> Vec<CashCall> {
         self.update_backlog();
         if std::mem::take(&mut self.is_scan_due) {
             let parked = self.parked.iter().map(|(_, parked)| *parked);
@@ -31,6 +36,15 @@ impl Book {
                 parked.filter(|it| self.find_parking_cause(it).is_none()).collect();
             eligible.into_iter().for_each(|parked| self.update_trade(parked));
         }
+        if self.collecting.is_closed {
+            return compute_cash_calls(
+                &self.collector,
+                self.is_available.len(),
+                &Backlog::default(),
+                &[],
+            );
+        }
+        self.collect_due_trades(parallelism);
         let earlier: Vec<_> = self.frozen.iter().map(|(_, batch)| batch).collect();
         compute_cash_calls(&self.collector, self.is_available.len(), &self.backlog, &earlier)
     }
@@ -46,8 +60,11 @@ impl Book {
 
     pub fn freeze_batch(&mut self, parallelism: Parallelism) {
         let batch_id = self.collecting.batch_id;
-        let (next_trades, next_collector) =
-            (self.collecting.create_successor(), self.collector.create_successor());
+        let next_trades = self.collecting.create_successor();
+        // The size of an opening says nothing about the next batch.
+        let is_opening = self.collecting.earlier.len() > self.collecting.accepted.len();
+        let next_collector =
+            if is_opening { Default::default() } else { self.collector.create_successor() };
         let trades = std::mem::replace(&mut self.collecting, next_trades);
         let batch = std::mem::replace(&mut self.collector, next_collector).freeze(
             batch_id,
@@ -80,7 +97,12 @@ impl Book {
         cover: &dyn Cover,
         parallelism: Parallelism,
     ) -> Option<Close> {
-        close_covered_batch(&self.get_funding_batch().1, &self.backlog, cover, parallelism)
+        match self.get_funding_batch() {
+            (trades, batch) if trades.is_closed => {
+                close_covered_batch(batch, &Backlog::default(), cover, parallelism)
+            }
+            (_, batch) => close_covered_batch(batch, &self.backlog, cover, parallelism),
+        }
     }
 
     /// Decides which trades of the oldest frozen batch, and of the backlog, settle. The caller must
@@ -92,6 +114,11 @@ impl Book {
         parallelism: Parallelism,
         on_step: &mut dyn FnMut(Step),
     ) -> Close {
+        if self.get_funding_batch().0.is_closed {
+            return self
+                .compute_covered_close(funding.cover, parallelism)
+                .expect("the batch has no debit");
+        }
         let (_, batch) = self.frozen.front_mut().expect("a batch is funding");
         self.backlog.move_recovered_trades(batch, funding, parallelism);
         close_batch(batch, &self.backlog, funding, prepared, parallelism, on_step)
@@ -102,6 +129,7 @@ impl Book {
     pub fn list_cancelled_trades(&self, batch_id: BatchId) -> Vec<SubmittedTrade> {
         let numbers = self.cancelled.range(..TradeNumber::new(batch_id, 0));
         numbers
+            .filter(|it| self.splits.find_children_batch(**it).is_none_or(|it| it <= batch_id))
             .map(|it| self.parked.get(*it).expect("a cancelled trade is parked").submitted)
             .collect()
     }
@@ -109,7 +137,7 @@ impl Book {
     /// Returns the totals of `cancelled`, and of the trades that `close` settles. Call it before
     /// [`Self::record_close`].
     pub fn sum_final_trades(
-        &self,
+        &mut self,
         close: &Close,
         cancelled: &[SubmittedTrade],
         parallelism: Parallelism,
@@ -126,14 +154,19 @@ impl Book {
             }
             row
         });
-        for submitted in cancelled {
+        // The children of a split trade have taken over its amount.
+        for submitted in
+            cancelled.iter().filter(|it| self.splits.find_children_batch(it.trade.number).is_none())
+        {
             let [submitter, counterparty] = submitted.get_parties();
             add_final_trade(
                 &mut totals[submitter.to_index()],
                 (counterparty, submitted.trade.amount),
             );
         }
-        FinalTotals { batch_id: batch.batch_id(), totals }
+        let mut finals = FinalTotals { batch_id: batch.batch_id(), totals };
+        self.splits.subtract_surplus(&mut finals);
+        finals
     }
 }
 

@@ -8,7 +8,7 @@ use kairn_netting::{
 };
 use kairn_protocol::{TradeNumber, decode, encode_into};
 
-use super::{BatchTrades, Book, ParkedTrade};
+use super::{BatchTrades, Book, Links, ParkedTrade, Schedule, Splits, TermsTable};
 use crate::{
     book_change::PartyRecords,
     snapshot::{SnapshotReader, SnapshotWriter},
@@ -26,6 +26,10 @@ pub(in crate::settlement::current) struct BookSnapshot {
     cancelled: BTreeSet<TradeNumber>,
     is_available: Vec<bool>,
     is_scan_due: bool,
+    terms: TermsTable,
+    schedule: Schedule,
+    links: Links,
+    splits: Splits,
 }
 
 #[derive(Clone, Debug)]
@@ -37,16 +41,16 @@ struct BatchSnapshot {
 
 impl BatchSnapshot {
     fn write(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
-        let BatchTrades { batch_id, accepted, causes, earlier } = &self.trades;
-        writer.write_value(&(batch_id, self.member_count))?;
+        let BatchTrades { batch_id, is_closed, accepted, causes, earlier } = &self.trades;
+        writer.write_value(&(batch_id, is_closed, self.member_count))?;
         writer.write_items(accepted.iter().zip(causes))?;
         writer.write_items(earlier.iter())?;
         writer.write_items(self.eligible.iter_trades())
     }
 
     fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
-        let (batch_id, member_count) = reader.read_value()?;
-        let mut trades = BatchTrades::new(batch_id);
+        let (batch_id, is_closed, member_count) = reader.read_value()?;
+        let mut trades = BatchTrades { is_closed, ..BatchTrades::new(batch_id) };
         reader.read_items(|(locator, cause)| {
             trades.accepted.push(locator);
             trades.causes.push(cause);
@@ -75,7 +79,11 @@ impl BookSnapshot {
         writer.write_pages(pages, encode_into)?;
         self.parked.write_pages(writer)?;
         self.records.write_pages(writer)?;
-        writer.write_items(&self.cancelled)
+        writer.write_items(&self.cancelled)?;
+        self.terms.write_snapshot(writer)?;
+        self.schedule.write_snapshot(writer)?;
+        self.links.write_snapshot(writer)?;
+        self.splits.write_snapshot(writer)
     }
 
     pub fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
@@ -86,7 +94,19 @@ impl BookSnapshot {
         reader.read_pages(|bytes| decode(bytes).map(|page| backlog.pages.push(page)))?;
         let (parked, records) = (TradeMap::read_pages(reader)?, TradeMap::read_pages(reader)?);
         let cancelled = reader.collect_items::<TradeNumber, _>()?;
-        Ok(Self { batches, backlog, parked, records, cancelled, is_available, is_scan_due })
+        Ok(Self {
+            batches,
+            backlog,
+            parked,
+            records,
+            cancelled,
+            is_available,
+            is_scan_due,
+            terms: TermsTable::read_snapshot(reader)?,
+            schedule: Schedule::read_snapshot(reader)?,
+            links: Links::read_snapshot(reader)?,
+            splits: Splits::read_snapshot(reader)?,
+        })
     }
 
     pub fn restore_book(mut self, parallelism: Parallelism) -> Result<Book, InvalidSnapshot> {
@@ -116,6 +136,10 @@ impl BookSnapshot {
             cancelled: self.cancelled,
             is_available: self.is_available,
             is_scan_due: self.is_scan_due,
+            terms: self.terms,
+            schedule: self.schedule,
+            links: self.links,
+            splits: self.splits,
         };
         self.parked.iter().for_each(|(_, parked)| book.insert_parked(*parked));
         Ok(book)
@@ -143,6 +167,10 @@ impl Book {
             cancelled: self.cancelled.clone(),
             is_available: self.is_available.clone(),
             is_scan_due: self.is_scan_due,
+            terms: self.terms.clone(),
+            schedule: self.schedule.clone(),
+            links: self.links.clone(),
+            splits: self.splits.clone(),
         }
     }
 }

@@ -1,0 +1,145 @@
+//! From rules 6: decides each batch's business date, and which settlement dates are due.
+
+use std::sync::Arc;
+
+use kairn_protocol::{
+    BusinessDay, CalendarDay, CalendarView, Parameters, Rejection, TradeDate, validate_calendar,
+};
+use serde::{Deserialize, Serialize};
+
+/// A day's last batch settles nothing if it freezes this long, and an interval, after the cut-off.
+const CUTOFF_TOLERANCE_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BusinessClock {
+    /// `None` stands for the ledger's clock, until the first `Freeze` of rules 6.
+    confirmed_time_ms: Option<u64>,
+    /// The time of the last `Freeze`, unless that was confirmed.
+    unconfirmed_time_ms: Option<u64>,
+    due_date: TradeDate,
+    calendar: Option<Calendar>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Calendar {
+    /// The days that have not ended. None is before `date`.
+    days: Arc<Vec<CalendarDay>>,
+    /// The earliest date that a later batch can have.
+    date: TradeDate,
+    is_first_day_in_progress: bool,
+    last_batch: Option<BusinessDay>,
+}
+
+impl BusinessClock {
+    pub fn get_due_date(&self) -> TradeDate {
+        self.due_date
+    }
+
+    pub fn confirm_time(&mut self, time_ms: u64) {
+        self.confirmed_time_ms = Some(time_ms);
+    }
+
+    /// A close that the operator has scheduled is no jump.
+    pub fn confirm_schedule(&mut self, first_close_ms: u64, ledger_time_ms: u64) {
+        self.confirm_time(self.confirmed_time_ms.unwrap_or(ledger_time_ms).max(first_close_ms));
+    }
+
+    pub fn set_calendar(
+        &mut self,
+        mut days: Vec<CalendarDay>,
+        ledger_time_ms: u64,
+    ) -> Result<(), Rejection> {
+        validate_calendar(&days).map_err(|(_, cause)| Rejection::Invalid(cause))?;
+        let previous = self.calendar.as_ref();
+        let first_date = TradeDate::from_time_ms(ledger_time_ms).max(self.due_date);
+        let date = previous.map_or(first_date, |it| it.date);
+        let time_ms = self.confirmed_time_ms.unwrap_or(ledger_time_ms);
+        if let Some(day) = days.iter().find(|day| day.date < date && day.cutoff_ms > time_ms) {
+            let cause = format!("business date {} has ended, and cannot open again", day.date);
+            return Err(Rejection::Invalid(cause));
+        }
+        days.retain(|day| day.date >= date);
+        let current = previous.filter(|it| it.is_first_day_in_progress).map(|it| it.days[0]);
+        match (current, days.first_mut()) {
+            (Some(current), Some(first)) if first.date == current.date => {
+                first.opening_ms = current.opening_ms
+            }
+            (Some(current), _) => days.insert(0, current),
+            (None, _) => {}
+        }
+        self.calendar = Some(Calendar {
+            days: Arc::new(days),
+            date,
+            is_first_day_in_progress: current.is_some(),
+            last_batch: previous.and_then(|it| it.last_batch),
+        });
+        Ok(())
+    }
+
+    /// Returns the day of the batch that freezes at `time_ms`, if there is a calendar. `ledger_time_ms` is
+    /// the ledger's clock before that `Freeze`.
+    pub fn date_batch(
+        &mut self,
+        time_ms: u64,
+        ledger_time_ms: u64,
+        parameters: &Parameters,
+    ) -> Option<BusinessDay> {
+        let confirmed_ms = self.confirmed_time_ms.get_or_insert(ledger_time_ms);
+        let is_confirmed = time_ms <= confirmed_ms.saturating_add(parameters.max_clock_step_ms);
+        if is_confirmed {
+            *confirmed_ms = time_ms;
+        }
+        self.unconfirmed_time_ms = (!is_confirmed).then_some(time_ms);
+        let Some(calendar) = &mut self.calendar else {
+            if is_confirmed {
+                self.due_date = self.due_date.max(TradeDate::from_time_ms(time_ms));
+            }
+            return None;
+        };
+        let day = match calendar.is_first_day_in_progress {
+            true => calendar.continue_day(time_ms, is_confirmed, parameters.batch_interval_ms),
+            false => calendar.await_opening(time_ms, is_confirmed),
+        };
+        if day.is_open {
+            self.due_date = self.due_date.max(day.date);
+        }
+        calendar.last_batch = Some(day);
+        Some(day)
+    }
+
+    pub fn to_view(&self) -> CalendarView {
+        CalendarView {
+            days: self.calendar.as_ref().map(|calendar| calendar.days.to_vec()),
+            business_day: self.calendar.as_ref().and_then(|calendar| calendar.last_batch),
+            due_date: self.due_date,
+            unconfirmed_time_ms: self.unconfirmed_time_ms,
+        }
+    }
+}
+
+impl Calendar {
+    fn continue_day(&mut self, time_ms: u64, is_confirmed: bool, interval_ms: u64) -> BusinessDay {
+        let CalendarDay { date, cutoff_ms, .. } = self.days[0];
+        if time_ms < cutoff_ms || !is_confirmed {
+            return BusinessDay { date, is_open: time_ms < cutoff_ms, is_last: false };
+        }
+        Arc::make_mut(&mut self.days).remove(0);
+        self.is_first_day_in_progress = false;
+        self.date = TradeDate(date.0.saturating_add(1));
+        let is_open = time_ms < cutoff_ms + interval_ms + CUTOFF_TOLERANCE_MS;
+        BusinessDay { date, is_open, is_last: true }
+    }
+
+    fn await_opening(&mut self, time_ms: u64, is_confirmed: bool) -> BusinessDay {
+        if is_confirmed {
+            if let missed_count @ 1.. = self.days.partition_point(|day| day.cutoff_ms <= time_ms) {
+                Arc::make_mut(&mut self.days).drain(..missed_count);
+            }
+            let opened = self.days.first().filter(|day| day.opening_ms <= time_ms);
+            self.is_first_day_in_progress = opened.is_some();
+            self.date =
+                opened.map_or(self.date.max(TradeDate::from_time_ms(time_ms)), |it| it.date);
+        }
+        BusinessDay { date: self.date, is_open: self.is_first_day_in_progress, is_last: false }
+    }
+}

@@ -1,0 +1,168 @@
+//! Keeps trades out of batches until their date opens, and then moves them all into one.
+
+use std::io;
+
+use kairn_netting::{
+    Parallelism,
+    close::{Collector, EligibleTrade},
+};
+use kairn_protocol::{BatchId, TradeDate, TradeNumber};
+
+use super::{
+    Book, NO_AGE, ParkedTrade, ParkingCause,
+    batch_trades::TradeLocator,
+    dated_trades::{DatedTrade, DatedTrades, DuePages},
+    terms::TermsFlag,
+};
+use crate::{
+    book_change::SubmittedTrade,
+    snapshot::{SnapshotReader, SnapshotWriter},
+    trade_map::TradeMap,
+};
+
+/// The opening has at most this many tasks, because each has a table of all pairs of members.
+const MAX_TASK_COUNT: usize = 32;
+const MIN_TASK_TRADES: usize = 100_000;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Schedule {
+    /// The latest settlement date that is due.
+    pub due_date: TradeDate,
+    /// Whether no trade may join the collecting batch.
+    pub is_closed: bool,
+    /// The trades whose cause is `NotDue` or `NetworkClosed`.
+    trades: DatedTrades,
+    /// Those of `trades` that have been in a batch.
+    ages: TradeMap<BatchId>,
+}
+
+impl Schedule {
+    pub fn count_due_trades(&self) -> usize {
+        if self.is_closed { 0 } else { self.trades.count_due_trades(self.due_date) }
+    }
+
+    pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
+        writer.write_value(&(self.due_date, self.is_closed))?;
+        self.trades.write_snapshot(writer)?;
+        self.ages.write_pages(writer)
+    }
+
+    pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
+        let (due_date, is_closed) = reader.read_value()?;
+        let trades = DatedTrades::read_snapshot(reader)?;
+        Ok(Self { due_date, is_closed, trades, ages: TradeMap::read_pages(reader)? })
+    }
+}
+
+/// The due trades of one range of numbers. Both lists ascend.
+#[derive(Default)]
+struct DueTrades {
+    collector: Collector,
+    collected: Vec<(TradeNumber, TradeLocator)>,
+    /// The trades that may have another cause, or an age.
+    remaining: Vec<SubmittedTrade>,
+}
+
+impl Book {
+    /// Returns the earliest settlement date for which a matched trade waits.
+    pub fn find_awaited_date(&self) -> Option<TradeDate> {
+        self.schedule.trades.find_first_date()
+    }
+
+    #[inline]
+    pub(super) fn insert_dated(&mut self, ParkedTrade { submitted, age, .. }: ParkedTrade) {
+        let number = submitted.trade.number;
+        let terms = self.terms.get_entry(number);
+        let has_age = age < self.collecting.batch_id;
+        if has_age {
+            self.schedule.ages.insert(number, age);
+        }
+        let needs_evaluation = has_age || terms.has_flag(TermsFlag::AwaitsPredecessor);
+        let dated = DatedTrade { submitted, needs_evaluation };
+        self.schedule.trades.insert_trade(terms.settlement_date, dated);
+    }
+
+    pub(super) fn find_dated(&self, number: TradeNumber) -> Option<ParkedTrade> {
+        let date = self.terms.get_entry(number).settlement_date;
+        let submitted = self.schedule.trades.find_trade(date, number)?;
+        let age = self.schedule.ages.get(number).copied().unwrap_or(NO_AGE);
+        Some(ParkedTrade { submitted, age, is_unmatched: false })
+    }
+
+    /// Returns whether the trade waited for its date or for the opening.
+    pub(super) fn remove_dated(&mut self, number: TradeNumber) -> bool {
+        self.schedule.ages.remove(number);
+        self.schedule.trades.remove_trade(self.terms.get_entry(number).settlement_date, number)
+    }
+
+    /// Precedes the `Freeze` of the collecting batch.
+    pub fn begin_freeze(&mut self, due_date: TradeDate, is_open: bool) {
+        (self.schedule.due_date, self.schedule.is_closed) = (due_date, !is_open);
+        self.collecting.is_closed = !is_open;
+        if !is_open && self.collector.count_trades() > 0 {
+            let joined = std::mem::take(&mut self.collector);
+            joined
+                .iter_trades()
+                .for_each(|it| self.park_trade(it.into(), ParkingCause::NetworkClosed));
+        }
+    }
+
+    /// Follows the `Freeze` of a day's last batch.
+    pub fn close_network(&mut self) {
+        self.schedule.is_closed = true;
+    }
+
+    /// Moves the trades that are due into the collecting batch.
+    pub(super) fn collect_due_trades(&mut self, parallelism: Parallelism) {
+        let pages = self.schedule.trades.remove_due_pages(self.schedule.due_date);
+        if pages.is_empty() {
+            return;
+        }
+        let tasks = parallelism.map(divide_pages(pages), |pages| self.sort_due_trades(pages));
+        // Appending is faster than inserting among the trades that joined before.
+        let joined = std::mem::take(&mut self.collecting.earlier);
+        let (mut collectors, mut remaining) = (Vec::new(), Vec::new());
+        for task in tasks {
+            task.collected
+                .into_iter()
+                .for_each(|(number, it)| self.collecting.add_locator(number, it));
+            collectors.push(task.collector);
+            remaining.extend(task.remaining);
+        }
+        self.collecting.earlier.extend(joined.iter().map(|(number, locator)| (number, *locator)));
+        self.collector.append_all(collectors, parallelism);
+        for submitted in remaining {
+            let age = self.schedule.ages.remove(submitted.trade.number).unwrap_or(NO_AGE);
+            self.place_trade(ParkedTrade { submitted, age, is_unmatched: false });
+        }
+    }
+
+    fn sort_due_trades(&self, pages: Vec<DuePages>) -> DueTrades {
+        let capacity = pages.iter().map(DuePages::count_trades).sum();
+        let mut due = DueTrades { collected: Vec::with_capacity(capacity), ..DueTrades::default() };
+        for page in pages {
+            page.visit_trades(|DatedTrade { submitted, needs_evaluation }| {
+                let SubmittedTrade { trade, is_submitted_by_buyer } = submitted;
+                if needs_evaluation || !self.are_parties_available(&trade) {
+                    return due.remaining.push(submitted);
+                }
+                due.collector.add(EligibleTrade { trade, age: NO_AGE, is_submitted_by_buyer });
+                due.collected.push((trade.number, TradeLocator::new(&trade)));
+            });
+        }
+        due
+    }
+}
+
+/// Returns consecutive runs of `pages` with about equal numbers of trades.
+fn divide_pages(pages: Vec<DuePages>) -> Vec<Vec<DuePages>> {
+    let trade_count: usize = pages.iter().map(DuePages::count_trades).sum();
+    let task_trade_count = trade_count.div_ceil(MAX_TASK_COUNT).max(MIN_TASK_TRADES);
+    let (mut tasks, mut earlier_count) = (Vec::<Vec<_>>::new(), 0);
+    for page in pages {
+        tasks.resize_with(earlier_count / task_trade_count + 1, Vec::new);
+        earlier_count += page.count_trades();
+        tasks.last_mut().expect("there is a task").push(page);
+    }
+    tasks
+}
