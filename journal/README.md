@@ -52,6 +52,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [A member whose replica lags](hedging.md)
 - [Funding calls and statements from two replicas](hedged-pages.md)
 - [The leader's flow control](flow-control.md)
+- [Overload of market traffic](overload.md)
 - [Who verifies a signature](signatures.md)
 - [Identity, transport and client failover](identity.md)
 

@@ -146,7 +146,7 @@ impl Backlog {
             let (table, mut index) = (self.get_table_mut(batch_id), 0);
             let table = table.expect("the table was located");
             while let Some(number) = numbers.next_if(|number| number.batch_id() == batch_id) {
-                index = table.find_pending(number, index).expect("the trade was located");
+                index = table.find_pending_from(number, index).expect("the trade was located");
                 update(table, index);
             }
         }

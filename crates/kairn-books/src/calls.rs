@@ -102,8 +102,9 @@ impl Books {
         {
             self.last_called_batch = self.last_called_batch.max(batch_id);
         }
+        let next_period = self.collecting.create_successor();
         self.frozen.push_back(FrozenBatch {
-            period: std::mem::take(&mut self.collecting),
+            period: std::mem::replace(&mut self.collecting, next_period),
             accepted_positions: accepted.positions,
             gross_payments: total.gross_payments,
             carried,

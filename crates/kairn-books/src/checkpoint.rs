@@ -112,7 +112,7 @@ impl Checkpoint {
         self.extension.early_requests.remove_after(self.cursor);
         for (_, number, state) in self.extension.match_undo_log.drain(..).rev() {
             if let Some(table) = self.backlog.get_table_mut(number.batch_id())
-                && let Some(index) = table.find_pending(number, 0)
+                && let Some(index) = table.find_pending(number)
             {
                 table.set_match_state(index, state);
             }

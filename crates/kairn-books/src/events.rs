@@ -186,7 +186,7 @@ impl Books {
         }
         let key = trade.trade_id.compute_key();
         self.collecting.trades.push(new);
-        self.collecting.key_index.insert(key, trade.number);
+        self.collecting.key_index.insert_buffered(key, trade.number);
         trade.add_to_hasher(&mut self.collecting.trade_hasher);
         self.collecting.net.add_trade(&trade.terms);
         self.move_id_record((trade.trade_date, key), trade.number)

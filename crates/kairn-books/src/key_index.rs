@@ -5,12 +5,16 @@ use std::hash::BuildHasher;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{TradeKey, TradeNumber};
 
+const BUFFER_LENGTH: usize = 64;
+
 /// It stores 64 bits of each key, so the caller must compare the id of each trade that it finds.
 #[derive(Debug, Default)]
 pub(crate) struct KeyIndex {
     /// Seeded, because a counterparty chooses the ids.
     hasher: DefaultHashBuilder,
     entries: HashTable<(u64, TradeNumber)>,
+    /// Those of [`Self::insert_buffered`] that `entries` lacks.
+    buffer: Vec<(u64, TradeNumber)>,
 }
 
 impl KeyIndex {
@@ -22,6 +26,18 @@ impl KeyIndex {
     pub fn insert(&mut self, key: TradeKey, number: TradeNumber) {
         let hash = self.hasher.hash_one(key.0);
         self.entries.insert_unique(hash, (hash, number), |entry| entry.0);
+    }
+
+    /// Like [`Self::insert`], but several entries reach the table together, so that their cache misses overlap.
+    /// [`Self::remove`] does not find the others.
+    #[inline]
+    pub fn insert_buffered(&mut self, key: TradeKey, number: TradeNumber) {
+        self.buffer.push((self.hasher.hash_one(key.0), number));
+        if self.buffer.len() == BUFFER_LENGTH {
+            for entry in self.buffer.drain(..) {
+                self.entries.insert_unique(entry.0, entry, |entry| entry.0);
+            }
+        }
     }
 
     /// It hashes several keys first, so that the cache misses of their entries overlap.
@@ -42,7 +58,7 @@ impl KeyIndex {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.entries.len()
+        self.entries.len() + self.buffer.len()
     }
 
     #[inline]
@@ -63,6 +79,10 @@ impl KeyIndex {
     /// The order differs between processes.
     pub fn iter_candidates(&self, key: TradeKey) -> impl Iterator<Item = TradeNumber> {
         let hash = self.hasher.hash_one(key.0);
-        self.entries.iter_hash(hash).filter(move |entry| entry.0 == hash).map(|entry| entry.1)
+        self.entries
+            .iter_hash(hash)
+            .chain(&self.buffer)
+            .filter(move |entry| entry.0 == hash)
+            .map(|entry| entry.1)
     }
 }

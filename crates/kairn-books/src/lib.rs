@@ -93,6 +93,15 @@ struct Period {
     changes: Vec<AccountChange>,
 }
 
+impl Period {
+    /// Returns an empty period with room for as many trades. Growing copies the tables into fresh pages.
+    fn create_successor(&self) -> Self {
+        let mut next = Self { trades: self.trades.create_successor(), ..Self::default() };
+        next.key_index.reserve(self.key_index.count_entries());
+        next
+    }
+}
+
 #[derive(Debug)]
 struct FrozenBatch {
     period: Period,
@@ -306,7 +315,7 @@ impl Books {
     /// Returns the table and the index of a pending trade.
     fn find_row(&self, number: TradeNumber) -> Option<(&TradeTable, usize)> {
         let table = self.get_table(number.batch_id())?;
-        Some((table, table.find_pending(number, 0)?))
+        Some((table, table.find_pending(number)?))
     }
 
     /// Finds each of the strictly ascending `numbers` among the pending trades.
@@ -326,7 +335,7 @@ impl Books {
                 Some(TradeLocation {
                     number,
                     table,
-                    index: table.find_pending(number, start_index)?,
+                    index: table.find_pending_from(number, start_index)?,
                 })
             });
             previous.ok_or(BooksError::UnexpectedTrade(number))

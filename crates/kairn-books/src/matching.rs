@@ -24,7 +24,7 @@ impl Books {
         change: impl FnOnce(&mut TradeTable, usize, MatchState) -> MatchState,
     ) {
         let Some(table) = self.get_table_mut(number.batch_id()) else { return };
-        let Some(index) = table.find_pending(number, 0) else { return };
+        let Some(index) = table.find_pending(number) else { return };
         let previous = table.get_match_state(index);
         let state = change(table, index, previous);
         table.set_match_state(index, state);
@@ -60,7 +60,8 @@ impl Books {
         version: RequestVersion,
     ) {
         self.change_match_state(log_index, number, |table, index, state| {
-            if table.is_own_submission(index) {
+            // An own submission has an own record, so most matches need not read the row.
+            if state.has_own_record() && table.is_own_submission(index) {
                 state
             } else {
                 add_own_record(table, index, version)
@@ -76,7 +77,9 @@ impl Books {
         is_matched: bool,
     ) {
         self.change_match_state(log_index, number, |table, index, state| match is_matched {
-            true if table.is_own_submission(index) => MatchState::OwnRecord,
+            true if state != MatchState::OwnRecord && table.is_own_submission(index) => {
+                MatchState::OwnRecord
+            }
             true => state,
             false if state.has_own_record() => MatchState::UnmatchedWithOwnRecord,
             false => MatchState::Unmatched,

@@ -1,6 +1,6 @@
 //! The member's trades of one batch, in ascending order of number.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use kairn_protocol::{
     BlockHasher, OptionalTerms, RequestVersion, RollReason, RowGroup, SubmissionNotice,
@@ -127,6 +127,10 @@ impl<'a> NewTrade<'a> {
     }
 }
 
+/// [`TradeTable::find_pending`] starts with this many of the last rows.
+const MIN_SEARCH_LENGTH: usize = 1024;
+const SEARCH_GROWTH_FACTOR: usize = 8;
+
 const OWN_SUBMISSION_FLAG: u8 = 1;
 /// The trade id is followed by a zero byte, and by the encoded [`OptionalTerms`].
 const OPTIONAL_TERMS_FLAG: u8 = 2;
@@ -144,10 +148,28 @@ struct Row {
 
 /// Trades in ascending order of number.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredRows")]
 pub struct Rows {
     rows: Vec<Row>,
     #[serde(with = "serde_bytes")]
     trade_ids: Vec<u8>,
+    /// Each row's [`TradeNumber::index_in_batch`]. A search of `rows` would miss the cache at most of its steps.
+    #[serde(skip)]
+    search_keys: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+struct StoredRows {
+    rows: Vec<Row>,
+    #[serde(with = "serde_bytes")]
+    trade_ids: Vec<u8>,
+}
+
+impl From<StoredRows> for Rows {
+    fn from(StoredRows { rows, trade_ids }: StoredRows) -> Self {
+        let search_keys = rows.iter().map(|row| row.number.index_in_batch()).collect();
+        Self { rows, trade_ids, search_keys }
+    }
 }
 
 impl Rows {
@@ -213,6 +235,7 @@ impl Rows {
             encode_into(&(0u8, optional_terms), &mut self.trade_ids);
             flags |= OPTIONAL_TERMS_FLAG;
         }
+        self.search_keys.push(number.index_in_batch());
         self.rows.push(Row {
             number,
             terms,
@@ -225,6 +248,7 @@ impl Rows {
     /// Appends the row at `index` of `source`.
     pub(crate) fn copy_row(&mut self, source: &Self, index: usize) {
         self.trade_ids.extend_from_slice(source.get_id_bytes(index));
+        self.search_keys.push(source.search_keys[index]);
         self.rows.push(Row { id_end: self.trade_ids.len() as u64, ..source.rows[index] });
     }
 }
@@ -265,6 +289,18 @@ pub struct TradeTable {
 }
 
 impl TradeTable {
+    /// Returns an empty table that takes a quarter more trades than this one without growing.
+    pub(crate) fn create_successor(&self) -> Self {
+        let [row_count, id_bytes] =
+            [self.states.len(), self.rows.trade_ids.len()].map(|it| it + it / 4);
+        let rows = Rows {
+            rows: Vec::with_capacity(row_count),
+            trade_ids: Vec::with_capacity(id_bytes),
+            search_keys: Vec::with_capacity(row_count),
+        };
+        Self { rows: Arc::new(rows), states: Vec::with_capacity(row_count), ..Self::default() }
+    }
+
     /// Appends `trade`, whose number is above [`Self::last_number`].
     #[inline]
     pub(crate) fn push(&mut self, new: &NewTrade) {
@@ -313,25 +349,36 @@ impl TradeTable {
         self.pending_count
     }
 
-    /// Returns the index of the first row at or after `start_index` whose number is at least
-    /// `number`. The search is exponential, so a scan in ascending order costs O(1) per number.
+    /// Returns the index of the pending trade `number`. The search is exponential from the last row, because
+    /// most matches are of recent trades.
     #[inline]
-    fn find_lower_bound(&self, number: TradeNumber, start_index: usize) -> usize {
-        let rows = &self.rows.rows[start_index..];
-        let mut end = 1;
-        while end < rows.len() && rows[end].number < number {
-            end *= 2;
+    pub fn find_pending(&self, number: TradeNumber) -> Option<usize> {
+        let (keys, key) = (&self.rows.search_keys[..], number.index_in_batch());
+        let mut length = MIN_SEARCH_LENGTH;
+        while length < keys.len() && keys[keys.len() - length] > key {
+            length *= SEARCH_GROWTH_FACTOR;
         }
-        let rows = &rows[end / 2..end.min(rows.len())];
-        start_index + end / 2 + rows.partition_point(|row| row.number < number)
+        self.search_pending(number, keys.len().saturating_sub(length)..keys.len())
     }
 
-    /// Returns the index of the pending trade `number`, if it is at or after `start_index`.
+    /// Like [`Self::find_pending`], for a trade at or after `start_index`. The search is exponential from there, so a
+    /// scan in ascending order costs O(1) per number.
     #[inline]
-    pub fn find_pending(&self, number: TradeNumber, start_index: usize) -> Option<usize> {
-        let index = self.find_lower_bound(number, start_index);
-        (self.rows.rows.get(index)?.number == number && self.states[index].is_pending())
-            .then_some(index)
+    pub fn find_pending_from(&self, number: TradeNumber, start_index: usize) -> Option<usize> {
+        let (keys, key) = (&self.rows.search_keys[start_index..], number.index_in_batch());
+        let mut end = 1;
+        while end < keys.len() && keys[end] < key {
+            end *= 2;
+        }
+        self.search_pending(number, start_index + end / 2..start_index + keys.len().min(end + 1))
+    }
+
+    #[inline]
+    fn search_pending(&self, number: TradeNumber, indexes: Range<usize>) -> Option<usize> {
+        let keys = &self.rows.search_keys[indexes.clone()];
+        let index = indexes.start + keys.binary_search(&number.index_in_batch()).ok()?;
+        let is_same_batch = self.last_number()?.batch_id() == number.batch_id();
+        (is_same_batch && self.states[index].is_pending()).then_some(index)
     }
 
     #[inline]
@@ -376,7 +423,7 @@ impl TradeTable {
 
     /// Returns the pending trades whose numbers are above `after`.
     pub fn iter_pending(&self, after: TradeNumber) -> impl Iterator<Item = PendingTrade> + '_ {
-        let start_index = self.find_lower_bound(TradeNumber(after.0.saturating_add(1)), 0);
+        let start_index = self.rows.rows.partition_point(|row| row.number <= after);
         (start_index..self.states.len())
             .filter(|index| self.states[*index].is_pending())
             .map(|index| self.get_pending(index))
@@ -447,8 +494,9 @@ impl TradeTable {
                     RowState { stage: Stage::Pending, roll_reason, ..self.states[index] };
             }
         }
-        if let Some(Rows { rows, trade_ids }) = Arc::get_mut(&mut self.rows) {
+        if let Some(Rows { rows, trade_ids, search_keys }) = Arc::get_mut(&mut self.rows) {
             rows.shrink_to_fit();
+            search_keys.shrink_to_fit();
             trade_ids.shrink_to_fit();
         }
     }
@@ -469,6 +517,41 @@ impl TradeTable {
         if self.pending_count * 2 < self.states.len() {
             let pending = self.states.iter().enumerate().filter(|(_, state)| state.is_pending());
             *self = self.select_rolled(pending.map(|(index, state)| (index, state.roll_reason)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{AssetId, BatchId, MemberId, Side};
+
+    use super::*;
+
+    #[test]
+    fn searches_find_exactly_the_pending_trades_also_after_decoding() {
+        let (counterparty, instrument) = (MemberId(1), AssetId(1));
+        let terms =
+            TradeTerms { side: Side::Buy, counterparty, instrument, quantity: 1, amount: 1 };
+        let (trade_date, trade_id) = (TradeDate(0), TradeId::new(b"T").unwrap());
+        let mut table = TradeTable::default();
+        for index in 0..10_000 {
+            let number = TradeNumber::new(BatchId(2), 3 * index + 1);
+            let trade = BookedTrade::new(number, (trade_date, trade_id), terms);
+            table.push(&NewTrade::new(&trade, MatchState::OwnRecord));
+        }
+        table.set_outcome(7, None);
+        for table in [decode(&kairn_protocol::encode(&table)).unwrap(), table] {
+            for index in 0..30_003 {
+                let row_index = index as usize / 3;
+                let expected =
+                    Some(row_index).filter(|it| index % 3 == 1 && *it != 7 && *it < 10_000);
+                let number = TradeNumber::new(BatchId(2), index);
+                assert_eq!(table.find_pending(number), expected);
+                for start_index in [0, row_index / 2, row_index.min(10_000)] {
+                    assert_eq!(table.find_pending_from(number, start_index), expected);
+                }
+                assert_eq!(table.find_pending(TradeNumber::new(BatchId(3), index)), None);
+            }
         }
     }
 }

@@ -284,7 +284,7 @@ impl Books {
         let instructed =
             account.instructions.range(TradeNumber::new(batch_id, 0)..).map(|(number, _)| *number);
         let new_settled = instructed.filter(|number| {
-            table.find_pending(*number, 0).is_some_and(|index| {
+            table.find_pending(*number).is_some_and(|index| {
                 outcomes.new_rolled.binary_search_by_key(&index, |it| it.0).is_err()
             })
         });

@@ -129,7 +129,7 @@ fn net_excluded_trades(
             indexes.extend(table.iter_indexes(|_| true));
         } else {
             let candidates = account.instructions.range(numbers).map(|it| it.0).chain(joined);
-            indexes.extend(candidates.filter_map(|number| table.find_pending(*number, 0)));
+            indexes.extend(candidates.filter_map(|number| table.find_pending(*number)));
             indexes.extend(table.iter_indexes(|state| state.is_unmatched()));
             indexes.sort();
             indexes.dedup();

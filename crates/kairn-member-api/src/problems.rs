@@ -122,8 +122,11 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
          funding shows what is missing.",
     );
     let outbox = node.get_outbox_status();
-    if let Some(delay @ (Delay::Window | Delay::Network(SubmitDelay::Refused(_)))) = outbox.delay {
-        let is_lasting = delay != Delay::Window || outbox.trade_count > MAX_ORDINARY_OUTBOX_TRADES;
+    if let Some(delay @ (Delay::Window | Delay::Books | Delay::Network(SubmitDelay::Refused(_)))) =
+        outbox.delay
+    {
+        let is_lasting =
+            matches!(delay, Delay::Network(_)) || outbox.trade_count > MAX_ORDINARY_OUTBOX_TRADES;
         let message = format!("Submitted trades wait in the outbox, because {delay}.");
         report(is_lasting, false, "trades_queued", &message);
     }

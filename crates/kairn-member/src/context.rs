@@ -18,6 +18,9 @@ use crate::{
     role::{NodeRole, SharedRole},
 };
 
+/// About a millisecond.
+pub(crate) const MAX_INLINE_LOOKUPS: usize = 1 << 11;
+
 /// How far the books have come.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -124,6 +127,19 @@ impl Context {
     ) -> T {
         let books = self.books.clone().read_owned().await;
         self.disk.environment.run_blocking(move || read(&books)).await
+    }
+
+    /// Like [`Self::read_books`], for `lookup_count` lookups. A few run on the caller's thread, because no page can
+    /// be applied while another thread wakes up.
+    pub(crate) async fn look_up_trades<T: Send + 'static>(
+        &self,
+        lookup_count: usize,
+        read: impl FnOnce(&Books) -> T + Send + 'static,
+    ) -> T {
+        match lookup_count {
+            ..=MAX_INLINE_LOOKUPS => read(&*self.books.read().await),
+            _ => self.read_books(read).await,
+        }
     }
 
     pub async fn wait_for_progress(&self, is_reached: impl FnMut(&Progress) -> bool) {

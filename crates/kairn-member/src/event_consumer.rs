@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{FutureExt, future::Fuse};
 use kairn_client::EventPage;
 use kairn_outbox::KnownTrade;
-use kairn_protocol::{BatchId, CertificateError, Genesis, Identity, LogIndex, ReplicaId};
+use kairn_protocol::{
+    BatchId, CertificateError, Genesis, Identity, LogIndex, Parameters, ReplicaId,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -23,6 +25,8 @@ use crate::{
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
 const INLINE_PAGE_BYTES: usize = 16 << 10;
+/// The books may lag by this fraction of the time until the next funding call must be answered.
+const MAX_LAG_DIVISOR: u64 = 3;
 const REREAD_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) async fn consume_events(
@@ -68,6 +72,7 @@ pub(crate) async fn consume_events(
         };
         let (replica, page_cursors) = (page.replica, (progress.cursor, page.through_index));
         stream_bytes += page.frames.len() as u64;
+        let page_start = Instant::now();
         let AppliedPage { result, update, progress, checkpoint, last_call } =
             apply_page(context, page).await;
         let BooksUpdate {
@@ -87,10 +92,13 @@ pub(crate) async fn consume_events(
         let Progress { cursor, settled_batch, .. } = progress;
         received_trades.record_page(replica, page_cursors, &notices, settled_batch);
         let notices = notices.into_iter().map(KnownTrade::from).collect();
+        newest_call = last_call.or(newest_call);
+        let max_lag = compute_max_lag(context, newest_call.map(|call| call.1));
         context.outbox.update(|outbox| {
             let now = Instant::now();
             outbox.handle_stream(&recorded, cursor, now);
             outbox.handle_notices(notices, now);
+            outbox.record_page_time(statements.is_empty().then(|| page_start.elapsed()), max_lag);
             // A freeze ends a full batch, and a settlement frees the quotas.
             if has_funding_changed || !statements.is_empty() {
                 outbox.retry_deferred_rows(now);
@@ -114,7 +122,6 @@ pub(crate) async fn consume_events(
         if has_funding_changed {
             context.funding_changed.notify_one();
         }
-        newest_call = last_call.or(newest_call);
         if let Some(checkpoint) = checkpoint {
             failed_replicas.clear();
             rebuilder.forget_sources();
@@ -159,6 +166,16 @@ pub(crate) async fn consume_events(
         tokio::time::sleep(REREAD_DELAY).await;
         stream = subscribe();
     }
+}
+
+/// Returns how much work the member's own groups may leave for the books. It falls towards the next close, after which
+/// the books have only the funding timeout to reach the call.
+fn compute_max_lag(context: &Context, last_close_ms: Option<u64>) -> Duration {
+    let (directory, time_ms) = (context.directory.get(), context.disk.environment.get_time_ms());
+    let Parameters { batch_interval_ms, funding_timeout_ms, .. } = *directory.parameters();
+    let next_close_ms = last_close_ms.map_or(0, |it| it.saturating_add(batch_interval_ms));
+    let remaining_ms = next_close_ms.saturating_sub(time_ms).min(batch_interval_ms);
+    Duration::from_millis((funding_timeout_ms + remaining_ms) / MAX_LAG_DIVISOR)
 }
 
 struct AppliedPage {

@@ -127,7 +127,7 @@ impl Context {
             let later = items.iter().filter_map(get_cancelled_number).filter(is_later).collect();
             (items, later)
         };
-        let (mut items, mut later_numbers) = self.read_books(create_items).await;
+        let (mut items, mut later_numbers) = self.look_up_trades(trades.len(), create_items).await;
         self.order.remove_earlier_matches(&mut later_numbers, version);
         for (item, trade) in
             items.iter_mut().zip(trades).filter(|_| instruction == Instruction::Cancel)

@@ -9,7 +9,7 @@ use kairn_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::row_table::RowHandle;
+use crate::{books_window::BooksWindow, row_table::RowHandle};
 
 /// A group costs the network as much as about 50 trades, so it backs off further than a bundle or an entry.
 const GROUP_PACING: PacerLimits = PacerLimits {
@@ -42,6 +42,7 @@ pub(crate) struct GroupStream {
     /// The groups whose results have not been read, in order.
     pub open: VecDeque<OpenGroup>,
     open_row_count: usize,
+    pub books_window: BooksWindow,
     pacer: Pacer,
     /// A moving average of the rows answered per [`ANSWER_PERIOD`].
     answer_rate: usize,
@@ -55,6 +56,7 @@ impl GroupStream {
             next_sequence,
             open,
             open_row_count: 0,
+            books_window: BooksWindow::default(),
             pacer,
             answer_rate: 0,
             last_answer_time: None,
@@ -80,6 +82,7 @@ impl GroupStream {
         let count_partial = || self.open.iter().filter(|group| group.is_partial).count();
         let has_room = self.get_unread_sequences().count() < SEQUENCE_WINDOW / 2
             && self.open_row_count < self.answer_rate.clamp(MIN_WINDOW_ROWS, MAX_WINDOW_ROWS)
+            && self.books_window.has_room()
             && (is_full || count_partial() < self.pacer.compute_window());
         let backlog = if is_full { Backlog::Full } else { Backlog::Trades };
         has_room.then(|| self.pacer.find_send_time(backlog, ready_time))
@@ -102,6 +105,9 @@ impl GroupStream {
     pub fn pop_group(&mut self, is_forced: bool, now: Instant) -> Option<OpenGroup> {
         let group = self.open.pop_front_if(|group| is_forced || group.outcome.is_some())?;
         self.open_row_count -= group.rows.len();
+        if let Some((Outcome::Applied(_), is_in_stream)) = group.outcome {
+            self.books_window.record_answer(group.sequence, group.rows.len(), is_in_stream);
+        }
         if group.outcome.is_some() {
             self.pacer.record_answer(group.send_time, now);
             let elapsed = self.last_answer_time.replace(now).map_or(ANSWER_PERIOD, |it| now - it);

@@ -19,6 +19,7 @@
 //!
 //! `journal/outbox.md` has the reasons.
 
+mod books_window;
 mod control_stream;
 mod effect;
 mod error;

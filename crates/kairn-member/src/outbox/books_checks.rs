@@ -6,12 +6,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kairn_outbox::{ExpiredRow, KnownTrade, NewTrade};
 use kairn_protocol::{
-    Command, NodeEpoch, RecordedCommand, TradeAck, TradeDate, TradeId, TradeInstruction,
+    Command, NodeEpoch, RecordedCommand, TradeAck, TradeDate, TradeInstruction, TradeKey,
     TradeReference, TradeRejection,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{BookedTrade, Books, MemberError, context::Context};
+use crate::{
+    BookedTrade, Books, MemberError,
+    context::{Context, MAX_INLINE_LOOKUPS},
+};
 
 /// A row is looked up once it has waited for one to two of these.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,8 +38,8 @@ fn convert_trade(booked: BookedTrade) -> KnownTrade {
     known
 }
 
-fn find_pending_trade(books: &Books, (date, trade_id): (TradeDate, TradeId)) -> Option<KnownTrade> {
-    let pending = books.find_pending_by_key(date, trade_id.compute_key())?;
+fn find_pending_trade(books: &Books, (date, key): (TradeDate, TradeKey)) -> Option<KnownTrade> {
+    let pending = books.find_pending_by_key(date, key)?;
     let mut known = convert_trade(pending.trade);
     known.awaits_match = books.awaits_own_record(&pending);
     Some(known)
@@ -47,18 +50,20 @@ async fn check_waiting_rows(context: &Context) {
         let end_serial = context.outbox.read(|state| state.get_next_serial());
         sleep(CHECK_INTERVAL).await;
         while let Some(ids) =
-            context.outbox.update(|it| it.take_unchecked_ids(end_serial, ROWS_PER_READ))
+            context.outbox.update(|it| it.take_unchecked_ids(end_serial, MAX_INLINE_LOOKUPS))
         {
             let mut trades = Vec::new();
             if !ids.is_empty() {
                 // Books that have gone back may lack a trade.
                 context.wait_for_progress(|progress| progress.is_current()).await;
+                let keys = Vec::from_iter(ids.iter().map(|(date, id)| (*date, id.compute_key())));
                 let find_trades = |books: &Books| {
-                    ids.into_iter().filter_map(|id| find_pending_trade(books, id)).collect()
+                    keys.into_iter().filter_map(|id| find_pending_trade(books, id)).collect()
                 };
-                trades = context.read_books(find_trades).await;
+                trades = context.look_up_trades(ids.len(), find_trades).await;
             }
             context.outbox.update(|state| state.handle_booked_trades(trades, Instant::now()));
+            tokio::task::yield_now().await;
         }
     }
 }
@@ -69,7 +74,7 @@ fn decide_expired_row(
     expired: &ExpiredRow,
 ) -> (TradeAck, Option<(TradeReference, TradeInstruction)>) {
     let NewTrade { trade_date, trade_id, .. } = expired.row.trade;
-    let pending = find_pending_trade(books, (trade_date, trade_id));
+    let pending = find_pending_trade(books, (trade_date, trade_id.compute_key()));
     let is_pending = pending.is_some();
     let find_final_trade = || {
         let mut trades = books.list_late_trades(trade_id.compute_key()).into_iter();

@@ -40,6 +40,8 @@ pub enum Delay {
     Deferred(Deferral),
     #[error("the network has not yet admitted the member's earlier trades")]
     Window,
+    #[error("the node is applying the member's earlier trades to its books")]
+    Books,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -266,6 +268,7 @@ impl Outbox {
             Some(RowDelay::TakingOver) => Some(Delay::TakingOver),
             Some(RowDelay::Deferred(deferral)) => Some(Delay::Deferred(deferral)),
             Some(RowDelay::Window) => Some(Delay::Window),
+            Some(RowDelay::Books) => Some(Delay::Books),
             None => None,
         };
         OutboxStatus { trade_count, delay: delay.filter(|_| trade_count > 0) }

@@ -61,6 +61,20 @@ async fn count_rolled_trades(page_ms: u64) -> u64 {
     seller.read_books(|books| books.count_pending()).await
 }
 
+#[tokio::test(start_paused = true)]
+async fn member_that_submits_faster_than_it_books_is_not_excluded() {
+    let mut fixture = start_network().await;
+    let (buyer, seller) =
+        (start_buyer(&mut fixture, 1_000).await, fixture.start_node(SELLER).await);
+    submit_trades(&buyer, 0..1_000).await;
+    wait_for_batches(&seller, 1).await;
+    sleep(Duration::from_secs(8)).await;
+    let acks = submit_trades(&buyer, 1_000..120_000).await;
+    let Some(&TradeAck::Accepted(last_trade)) = acks.last() else { panic!("{:?}", acks.last()) };
+    await_bounded(seller.wait_for_batch(last_trade.batch_id())).await.unwrap();
+    assert_eq!(seller.read_books(|books| books.count_pending()).await, 0);
+}
+
 /// Nothing limits a counterparty's trades to the rate at which the member books them, and the funding
 /// call follows them in its stream.
 #[tokio::test(start_paused = true)]

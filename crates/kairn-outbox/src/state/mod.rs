@@ -56,6 +56,7 @@ pub enum RowDelay {
     TakingOver,
     Deferred(Deferral),
     Window,
+    Books,
 }
 
 /// Rows whose ids are hashed, which the caller does before it takes the outbox's lock.
@@ -386,7 +387,11 @@ impl OutboxState {
             Phase::Active(_) => match self.scheduler.get_deferral() {
                 Some(deferral) => RowDelay::Deferred(deferral),
                 None if self.count_unsigned_rows() > 0 && self.find_send_time().is_none() => {
-                    RowDelay::Window
+                    if self.groups.books_window.has_room() {
+                        RowDelay::Window
+                    } else {
+                        RowDelay::Books
+                    }
                 }
                 None => return None,
             },

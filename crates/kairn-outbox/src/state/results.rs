@@ -1,5 +1,7 @@
 //! Takes outcomes, from replies and from the member's stream, and gives rows their results.
 
+use std::time::Duration;
+
 use kairn_protocol::{
     Command, CommandStream, Deferral, LogIndex, MatchDigest, NodeEpoch, Outcome, Principal,
     Receipt, RecordedCommand, Rejection, RequestVersion, RowResult, TradeAck, TradeNumber,
@@ -94,6 +96,9 @@ impl OutboxState {
             {
                 self.apply_other_group(recorded, now);
             }
+            if CommandStream::from_sequence(sequence) == CommandStream::Trades {
+                self.groups.books_window.record_booking(sequence);
+            }
             self.evidence.note_recorded(sequence, outcome);
         }
         self.cursor = cursor;
@@ -105,6 +110,12 @@ impl OutboxState {
             self.match_digests = None;
         }
         self.sign_commands();
+    }
+
+    /// Takes the time that the books needed for the page of the last [`Self::handle_stream`], unless it had a
+    /// statement. Groups are then signed only while the books can apply the answered ones within `max_lag`.
+    pub fn record_page_time(&mut self, duration: Option<Duration>, max_lag: Duration) {
+        self.groups.books_window.record_page(duration, max_lag);
     }
 
     /// Lets deferred rows be sent without their delay. Call it when a quota may have been freed.

@@ -86,7 +86,9 @@ impl OutboxState {
         let ids = self.unchecked_rows.drain(..count).filter_map(|handle| {
             let row = self.rows.get_row_mut(handle)?;
             row.has_waited = true;
-            Some((row.row.trade.trade_date, row.row.trade.trade_id))
+            // A row with a number has been compared with its trade already.
+            (row.match_number == TradeNumber(0))
+                .then_some((row.row.trade.trade_date, row.row.trade.trade_id))
         });
         Some(ids.collect())
     }
