@@ -6,14 +6,14 @@ use std::{
 };
 
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Capability, Command, CommandStream,
-    Digest, Holding, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch, PublicKey,
-    RequestKey, RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber,
-    extend_movements_digest,
+    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, BusinessDay, Capability, Command,
+    CommandStream, Digest, Holding, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch,
+    PublicKey, RequestKey, RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber,
+    TradeSplit, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Amounts, BooksError, POLICY_HOLD_KEY};
+use super::{Amounts, BooksError, POLICY_HOLD_KEY, business_dates::BusinessDates};
 
 /// The deposits of one issuer's command, or one withdrawal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,10 @@ pub(crate) enum AccountChange {
     PermissionsReset,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
+    BatchDated(BatchId, BusinessDay),
+    /// Without a calendar: the batch closes on another UTC date than the one before it.
+    DateBegan(BatchId, TradeDate),
+    TradeSplit(TradeSplit),
 }
 
 impl AccountChange {
@@ -90,6 +94,7 @@ impl AccountChange {
             self,
             Self::Instructed { .. }
                 | Self::ConflictHeld(_)
+                | Self::TradeSplit(_)
                 | Self::RecordSet { .. }
                 | Self::EligibilityActivated(..)
                 | Self::AvailabilityChanged(..)
@@ -148,6 +153,9 @@ pub(crate) struct CurrentAccount {
     /// The highest recorded sequence, by [`CommandStream`].
     pub last_sequences: [Option<u64>; 2],
     highest_increase_version: RequestVersion,
+    pub dates: BusinessDates,
+    /// The trades that children have replaced, until a statement lists them as cancelled.
+    pub split_trades: Arc<BTreeSet<TradeNumber>>,
 }
 
 /// What a verified statement does to the account.
@@ -281,6 +289,13 @@ impl Account {
             }
             AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
             AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
+            AccountChange::BatchDated(batch_id, day) => {
+                self.current.dates.add_calendar_batch(*batch_id, *day)
+            }
+            AccountChange::DateBegan(batch_id, date) => {
+                self.current.dates.add_date(*batch_id, *date, true)
+            }
+            AccountChange::TradeSplit(split) => self.apply_split(split),
         }
         Ok(())
     }
@@ -427,6 +442,24 @@ impl Account {
         }
     }
 
+    /// The children inherit the parent's instructions, and the parent leaves as a cancelled trade does.
+    fn apply_split(&mut self, &TradeSplit { parent, children }: &TradeSplit) {
+        for child in children.map(|child| child.number) {
+            if let Some(&instructions) = self.instructions.get(&parent) {
+                *self.get_instructions_mut(child) = instructions;
+            }
+            if let Some(&record) = self.current.records.get(&parent) {
+                Arc::make_mut(&mut self.current.records).insert(child, record);
+            }
+            if self.extension.conflict_holds.contains(&parent) {
+                Arc::make_mut(&mut self.extension.conflict_holds).insert(child);
+            }
+        }
+        let TradeInstructions { own, counterparty } = self.get_instructions_mut(parent);
+        (own.is_cancel_requested, counterparty.is_cancel_requested) = (true, true);
+        Arc::make_mut(&mut self.current.split_trades).insert(parent);
+    }
+
     fn get_instructions_mut(&mut self, trade: TradeNumber) -> &mut TradeInstructions {
         self.instructed_numbers.push(trade);
         Arc::make_mut(&mut self.instructions).entry(trade).or_default()
@@ -451,6 +484,7 @@ impl Account {
         for number in numbers.iter().filter(|number| !is_pending(**number)) {
             Arc::make_mut(&mut self.instructions).remove(number);
             Arc::make_mut(&mut self.current.records).remove(number);
+            Arc::make_mut(&mut self.current.split_trades).remove(number);
             Arc::make_mut(&mut self.extension.conflict_holds).remove(number);
             Arc::make_mut(&mut self.extension.policy_holds).remove(number);
         }

@@ -22,6 +22,8 @@ pub struct CallState {
     pub waiting: Option<WaitingNet>,
     /// The date against whose daily cash limit the batch counts.
     pub date: TradeDate,
+    /// Whether the calendar keeps the batch from settling anything, so that it needs no authorisation.
+    pub is_network_closed: bool,
     /// The most that the batch can debit: the sum of the purchases that are in it, wait, or can roll into it.
     pub gross_cash: u128,
     pub is_open: bool,
@@ -49,7 +51,8 @@ impl Books {
                 call: batch.full_call.clone(),
                 call_digest: batch.call_digest,
                 waiting: batch.waiting.clone(),
-                date: TradeDate::from_time_ms(batch.call.close_time_ms),
+                date: self.find_business_date(&batch.call),
+                is_network_closed: batch.is_network_closed,
                 gross_cash,
                 is_open: batch.is_open,
                 authorised_cash: open_authorisation
@@ -90,10 +93,13 @@ impl Books {
         if !is_equal {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
+        let is_network_closed = self.record_batch_date(&call)?;
         self.collecting_batch = batch_id.next();
         let account = self.frozen.is_empty().then(|| Arc::new(self.account.clone()));
         let call_digest = call.compute_digest(self.checkpoint.member);
-        let waiting = self.prepare_waiting_net(&call, call_digest, account.as_ref());
+        let waiting = self
+            .prepare_waiting_net(&call, call_digest, account.as_ref())
+            .filter(|_| !is_network_closed);
         if total.trade_count > 0
             || call.worst_case_cash > 0
             || call.carried.as_ref().is_some_and(|it| it.totals.trade_count > 0)
@@ -114,6 +120,7 @@ impl Books {
             call_digest,
             call,
             freeze_index,
+            is_network_closed,
             is_open: true,
             authorised_cash: None,
         });

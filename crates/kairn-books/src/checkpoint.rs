@@ -30,7 +30,7 @@ pub struct Checkpoint {
     pub settled_batch: BatchId,
     pub settled_digest: Digest,
     pub signers: SignerHistory,
-    /// The date of the close of `settled_batch`.
+    /// The business date of `settled_batch`.
     pub date: TradeDate,
     #[serde(serialize_with = "serialize_backlog", deserialize_with = "deserialize_backlog")]
     pub backlog: Backlog,
@@ -63,7 +63,7 @@ impl Default for Settings {
 pub struct CheckpointExtension {
     /// An outbox that ends before this index is an older copy than the checkpoint.
     pub outbox_end_index: u64,
-    /// The sum of the net cash debits, by the date of each batch's close.
+    /// The sum of the net cash debits, by business date.
     pub(crate) cash_paid: BTreeMap<TradeDate, u64>,
     /// The epoch in which the stream through `cursor` was read. Rules before 4 certify none.
     pub(crate) history_epoch: Option<HistoryEpochId>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_protocol::{
     AgreementMode, AssetAmount, Capability, Command, Event, FundingCall, Instruction, LogIndex,
     Outcome, PayloadParts, Principal, Receipt, RecordedCommand, RequestVersion, Rules,
-    SignedCommand, decode_events,
+    SignedCommand, TradeNumber, decode_events,
 };
 
 use crate::{
@@ -123,13 +123,23 @@ impl Books {
                 self.add_change(AccountChange::SettlementResumed)?
             }
             Event::PauseChanged { .. } => {}
-            Event::BatchDated { .. }
-            | Event::CancelledWithPredecessor { .. }
-            | Event::TradeSplit(_)
-            | Event::ChildInstructed { .. } => {
-                return Err(BooksError::UnexpectedEvent(
-                    "the books do not support the business day",
-                ));
+            Event::BatchDated { batch_id, business_day } => {
+                if batch_id != self.collecting_batch {
+                    return Err(BooksError::UnexpectedBatch(batch_id));
+                }
+                self.add_change(AccountChange::BatchDated(batch_id, business_day))?
+            }
+            Event::CancelledWithPredecessor { trade } => {
+                self.cancel_successor(trade)?;
+                observer.inspect(|observer| observer.on_derived_instruction(log_index, &event));
+            }
+            Event::TradeSplit(split) => {
+                let (parent, children) = self.apply_split(&split)?;
+                observer.inspect(|observer| observer.on_trade_split(log_index, &parent, &children));
+            }
+            Event::ChildInstructed { trade, instruction, version, outcome } => {
+                self.apply_child_instruction(trade, (instruction, version), outcome)?;
+                observer.inspect(|observer| observer.on_derived_instruction(log_index, &event));
             }
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
@@ -177,13 +187,19 @@ impl Books {
     }
 
     #[inline]
+    pub(crate) fn check_new_number(&self, number: TradeNumber) -> Result<(), BooksError> {
+        if number.batch_id() != self.collecting_batch
+            || Some(number) <= self.collecting.trades.last_number()
+        {
+            return Err(BooksError::UnexpectedTrade(number));
+        }
+        Ok(())
+    }
+
+    #[inline]
     pub(crate) fn add_trade(&mut self, new: &NewTrade) -> Result<(), BooksError> {
         let trade = new.trade;
-        if trade.number.batch_id() != self.collecting_batch
-            || Some(trade.number) <= self.collecting.trades.last_number()
-        {
-            return Err(BooksError::UnexpectedTrade(trade.number));
-        }
+        self.check_new_number(trade.number)?;
         let key = trade.trade_id.compute_key();
         self.collecting.trades.push(new);
         self.collecting.key_index.insert_buffered(key, trade.number);

@@ -57,9 +57,9 @@ impl Books {
 
     /// Returns the digest with which a release accepts the terms of a pending trade.
     pub fn compute_terms_digest(&self, number: TradeNumber) -> Option<TermsDigest> {
-        let (table, index) = self.find_row(number)?;
-        let trade = table.get_terms(index).to_trade(self.checkpoint.member, number);
-        Some(trade.compute_terms_digest(table.get_rows().get_optional_terms(index).as_ref()))
+        let root = self.find_root(number)?;
+        let trade = root.terms.to_trade(self.checkpoint.member, root.number);
+        Some(trade.compute_terms_digest(root.optional_terms.as_ref()))
     }
 
     pub(crate) fn apply_instructions(
@@ -98,7 +98,7 @@ impl Books {
     }
 
     /// A superseded instruction changes the record too: a release lifts a hold although a dispute remains.
-    fn apply_outcome(
+    pub(crate) fn apply_outcome(
         &mut self,
         number: TradeNumber,
         (instruction, version): (TradeInstruction, RequestVersion),

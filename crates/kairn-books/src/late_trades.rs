@@ -1,5 +1,5 @@
 //! The trades that became final when their date was about to leave the ledger's index, or had left it.
-//! The books answer for each until the retention window has passed its finality.
+//! The index has no id of a child, so every split trade and child counts too. The books answer for each until the retention window has passed its finality.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,7 +15,14 @@ const MAX_REMAINING_DAYS: u16 = 1;
 pub struct LateTrade {
     pub trade: BookedTrade,
     pub final_batch: BatchId,
-    pub is_cancelled: bool,
+    pub state: FinalState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FinalState {
+    Settled,
+    Cancelled,
+    Split,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -23,7 +30,7 @@ struct LateBatch {
     date: TradeDate,
     rows: Rows,
     /// By row.
-    is_cancelled: Vec<bool>,
+    states: Vec<FinalState>,
 }
 
 /// By final batch.
@@ -49,13 +56,16 @@ impl LateTrades {
 }
 
 impl Books {
-    /// Returns the late trades whose id has `key`, in ascending order of number.
+    /// Returns the late trades whose id has `key`, children included, in ascending order of number.
     pub fn list_late_trades(&self, key: TradeKey) -> Vec<LateTrade> {
         let trades = self.late_index.iter_candidates(key).map(|location| {
             let (final_batch, index) = (location.batch_id(), location.index_in_batch() as usize);
             let batch = &self.checkpoint.extension.late_trades.0[&final_batch];
-            let (trade, is_cancelled) = (batch.rows.get_trade(index), batch.is_cancelled[index]);
-            LateTrade { trade, final_batch, is_cancelled }
+            LateTrade {
+                trade: batch.rows.get_trade(index),
+                final_batch,
+                state: batch.states[index],
+            }
         });
         let mut trades: Vec<_> =
             trades.filter(|late| late.trade.trade_id.compute_key() == key).collect();
@@ -73,15 +83,31 @@ impl Books {
         let min_age_days = retention_days.saturating_sub(MAX_REMAINING_DAYS).max(1);
         let mut batch = LateBatch { date, ..LateBatch::default() };
         for (table, index, outcome) in self.iter_earlier_outcomes(outcomes) {
-            if outcome.get_roll_reason().is_none()
-                && date.0.saturating_sub(table.get_trade_date(index).0) >= min_age_days
+            let state = match outcome {
+                TradeOutcome::Rolled(_) => continue,
+                TradeOutcome::Settled => FinalState::Settled,
+                TradeOutcome::Cancelled if self.is_split(table.get_number(index)) => {
+                    FinalState::Split
+                }
+                TradeOutcome::Cancelled => FinalState::Cancelled,
+            };
+            if date.0.saturating_sub(table.get_trade_date(index).0) >= min_age_days
+                || state == FinalState::Split
+                || table.get_rows().is_child(index)
             {
                 batch.rows.copy_row(table.get_rows(), index);
-                batch.is_cancelled.push(outcome == TradeOutcome::Cancelled);
+                batch.states.push(state);
+            }
+        }
+        let period = &self.frozen[0].period;
+        for index in &period.child_indexes {
+            if outcomes.new_rolled.binary_search_by_key(index, |it| it.0).is_err() {
+                batch.rows.copy_row(period.trades.get_rows(), *index);
+                batch.states.push(FinalState::Settled);
             }
         }
         let (batches, index) = (&mut self.checkpoint.extension.late_trades.0, &mut self.late_index);
-        if !batch.is_cancelled.is_empty() {
+        if !batch.states.is_empty() {
             batch.iter_keys(final_batch).for_each(|(key, location)| index.insert(key, location));
             Arc::make_mut(batches).insert(final_batch, Arc::new(batch));
         }

@@ -16,11 +16,13 @@
 mod account;
 mod amounts;
 mod backlog;
+mod business_dates;
 mod calls;
 mod checkpoint;
 mod error;
 mod events;
 mod explanation;
+mod fails;
 mod instructions;
 mod key_index;
 mod late_trades;
@@ -33,6 +35,7 @@ mod parking;
 mod rows;
 mod settlement;
 mod signers;
+mod splits;
 mod trade_table;
 mod verification;
 mod views;
@@ -52,14 +55,16 @@ pub use calls::CallState;
 pub use checkpoint::Checkpoint;
 pub use error::BooksError;
 pub use explanation::{
-    BooksSnapshot, Case, Exposure, Exposures, RefinedReasons, RollExplanation, Shortfalls,
+    BooksSnapshot, Case, DateExposure, Exposure, Exposures, RefinedReasons, RollExplanation,
+    Shortfalls,
 };
+pub use fails::{DayFails, Fail};
 use kairn_protocol::{
     AssetAmount, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall,
     Genesis, LogIndex, MemberId, Parameters, Position, RecordedCommand, RequestVersion,
     SubmissionNotice, TradeDate, TradeNumber,
 };
-pub use late_trades::LateTrade;
+pub use late_trades::{FinalState, LateTrade};
 pub use legacy::{
     CarriedRecord, CheckpointFormat2, FinishedRequest, POLICY_HOLD_KEY, get_carried,
     to_final_result,
@@ -70,7 +75,7 @@ pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use signers::SignerHistory;
-pub use trade_table::{BookedTrade, PendingTrade, Rows};
+pub use trade_table::{BookedTrade, ChildLink, PendingTrade, Rows};
 pub use verification::sum_transfers;
 pub use waiting::WaitingNet;
 
@@ -91,6 +96,8 @@ struct Period {
     trade_hasher: BlockHasher,
     net: Net,
     changes: Vec<AccountChange>,
+    /// The indexes of the children in `trades`.
+    child_indexes: Vec<usize>,
 }
 
 impl Period {
@@ -119,6 +126,8 @@ struct FrozenBatch {
     full_call: Arc<FundingCall>,
     call_digest: Digest,
     freeze_index: LogIndex,
+    /// Whether the calendar keeps the batch from settling anything.
+    is_network_closed: bool,
     is_open: bool,
     authorised_cash: Option<u64>,
 }
@@ -186,6 +195,8 @@ pub enum StatementDetail {
         net: CarriedRecord,
         explanation: Option<Arc<RollExplanation>>,
     },
+    /// The batch is a business day's last, and has the other detail too.
+    DayEnd(Arc<DayFails>, Box<StatementDetail>),
 }
 
 impl StatementDetail {
@@ -193,6 +204,7 @@ impl StatementDetail {
         match self {
             Self::Explained(explanation) => Some(explanation),
             Self::Waiting { explanation, .. } => explanation.as_ref(),
+            Self::DayEnd(_, detail) => detail.get_explanation(),
             Self::None | Self::Carried(_) => None,
         }
     }
@@ -201,7 +213,17 @@ impl StatementDetail {
     pub fn get_carried_record(&self) -> Option<&CarriedRecord> {
         match self {
             Self::Carried(net) | Self::Waiting { net, .. } => Some(net),
+            Self::DayEnd(_, detail) => detail.get_carried_record(),
             Self::None | Self::Explained(_) => None,
+        }
+    }
+
+    /// Returns the number of the waiting trades in [`Self::get_carried_record`].
+    pub fn get_waiting_count(&self) -> u64 {
+        match self {
+            Self::Waiting { trade_count, .. } => *trade_count,
+            Self::DayEnd(_, detail) => detail.get_waiting_count(),
+            _ => 0,
         }
     }
 }

@@ -112,14 +112,19 @@ impl Books {
         self.iter_in_state(MatchState::NoRecord).map(|trade| trade.number)
     }
 
-    /// Returns the counterparties' trades that the ledger treats as unmatched despite an own record.
+    /// Returns the counterparties' trades that the ledger treats as unmatched despite an own record. It gives
+    /// the root for a child.
     pub fn list_unmatched_with_record(&self) -> Vec<BookedTrade> {
         let trades = self.iter_in_state(MatchState::UnmatchedWithOwnRecord);
-        trades.filter(|trade| !trade.is_own_submission).collect()
+        let trades = trades.filter(|trade| !trade.is_own_submission);
+        trades.filter_map(|trade| self.find_root(trade.number)).collect()
     }
 
     fn iter_in_state(&self, expected: MatchState) -> impl Iterator<Item = BookedTrade> {
-        self.iter_tables().flat_map(move |table| {
+        let tables = self
+            .iter_tables()
+            .filter(move |table| table.get_summary().has_match_state[expected as usize]);
+        tables.flat_map(move |table| {
             let indexes = table.iter_indexes(move |state| state == expected);
             indexes.map(|index| table.get_pending(index).trade)
         })

@@ -1,7 +1,7 @@
 //! A hook through which a simulation or an embedding program follows a member node.
 
 use kairn_protocol::{
-    AssetAmount, FundingCall, LogIndex, RecordedCommand, TradeAck, TradeDate, TradeId,
+    AssetAmount, Event, FundingCall, LogIndex, RecordedCommand, TradeAck, TradeDate, TradeId,
 };
 
 use crate::{BookedTrade, SettledBatch};
@@ -16,6 +16,15 @@ pub trait Observer: Send + Sync {
     fn on_trade_received(&self, _log_index: LogIndex, _trade: &BookedTrade) {}
     /// Called for every recorded command, trade groups included.
     fn on_command_recorded(&self, _log_index: LogIndex, _command: &RecordedCommand) {}
+    fn on_trade_split(
+        &self,
+        _log_index: LogIndex,
+        _parent: &BookedTrade,
+        _children: &[BookedTrade; 2],
+    ) {
+    }
+    /// Called with each [`Event::ChildInstructed`] and [`Event::CancelledWithPredecessor`].
+    fn on_derived_instruction(&self, _log_index: LogIndex, _event: &Event) {}
     fn on_deposited(&self, _log_index: LogIndex, _amounts: &[AssetAmount]) {}
     /// Called once the positions of `call` are known to equal the member's own net.
     fn on_funding_called(&self, _log_index: LogIndex, _call: &FundingCall) {}

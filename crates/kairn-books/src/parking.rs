@@ -5,7 +5,8 @@ use kairn_protocol::{MemberId, RollReason};
 use crate::{TradeInstructions, account::Account, trade_table::TradeState};
 
 impl Account {
-    /// Returns the first cause that parks a trade of `member`, in the order of the ledger.
+    /// Returns the first cause that parks a trade of `member`, in the order of the ledger. It omits those that
+    /// end before a close first tries the trade; see [`crate::Books::find_parking_reason`].
     #[inline]
     pub(crate) fn find_parking_reason(
         &self,
@@ -16,7 +17,10 @@ impl Account {
             self.instructions.get(&trade.number).copied().unwrap_or_default();
         Some(match trade.is_unmatched {
             _ if own.is_cancel_requested && counterparty.is_cancel_requested => {
-                RollReason::Cancelling
+                match self.current.split_trades.contains(&trade.number) {
+                    true => RollReason::Split,
+                    false => RollReason::Cancelling,
+                }
             }
             _ if own.is_held => RollReason::OwnHold,
             _ if counterparty.is_held => RollReason::CounterpartyHold,

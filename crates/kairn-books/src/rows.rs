@@ -61,7 +61,7 @@ impl Books {
                         false => MatchState::OwnRecord,
                     };
                     let version = row.version;
-                    self.add_trade(&NewTrade { trade: &trade, match_state, version })?;
+                    self.add_trade(&NewTrade { trade: &trade, match_state, version, root: None })?;
                     if row.is_held {
                         self.instruct_trade(number, TradeInstruction::Hold, version)?;
                     }
@@ -69,6 +69,9 @@ impl Books {
                 (Row::Terms(row), RowResult::Duplicate(number)) => {
                     let trade = build_trade(group, &row, number, sequence)?;
                     self.mark_own_record(log_index, &trade, row.version);
+                    if row.optional_terms.as_ref().is_some_and(|terms| terms.allows_partial) {
+                        self.mark_descendants(log_index, &trade, row.version);
+                    }
                     if row.is_held {
                         self.note_row_instruction(number, TradeInstruction::Hold, row.version)?;
                     }

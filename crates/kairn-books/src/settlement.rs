@@ -58,10 +58,7 @@ impl Books {
         let checkpoint = &mut self.checkpoint;
         let (result, extension) = (&certified.certificate.result, &mut checkpoint.extension);
         if verified.cash_paid > 0 {
-            let paid = extension
-                .cash_paid
-                .entry(TradeDate::from_time_ms(result.close_time_ms))
-                .or_default();
+            let paid = extension.cash_paid.entry(verified.date).or_default();
             *paid = paid.saturating_add(verified.cash_paid);
         }
         let is_backlog_unchanged =
@@ -77,7 +74,10 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        extension.cover = verified.cover.map(Arc::new);
+        // A closed batch tries no trade, so the last close that did still explains them.
+        if !batch.is_network_closed || verified.cover.is_none() {
+            extension.cover = verified.cover.map(Arc::new);
+        }
         checkpoint.signers.advance(&certified.certificate);
         self.invalidate_shortfalls();
         if !self.checkpoint.extension.settings.is_readmission_enabled {
@@ -105,14 +105,18 @@ impl Books {
                 explanation: detail.get_explanation().cloned(),
             };
         }
+        if result.business_day.is_some_and(|day| day.is_last) {
+            detail = StatementDetail::DayEnd(Arc::new(self.collect_fails()), Box::new(detail));
+        }
+        let close_date = TradeDate::from_time_ms(result.close_time_ms);
         update.days.extend(verified.opening);
         update.statements.push(StatementRecord { date, certified, movements, trades, detail });
-        self.expire_id_records()
+        self.expire_id_records(close_date)
     }
 
-    fn expire_id_records(&mut self) -> Result<(), BooksError> {
+    fn expire_id_records(&mut self, close_date: TradeDate) -> Result<(), BooksError> {
         let retention_days = self.checkpoint.extension.settings.retention_days;
-        let floor = TradeDate(self.checkpoint.date.0.saturating_sub(retention_days));
+        let floor = TradeDate(close_date.0.saturating_sub(retention_days));
         let current = &self.account.current;
         match current.id_records.keys().take(1).chain(current.rejected_ids.keys().take(1)).min() {
             Some((date, _)) if *date < floor => {

@@ -1,11 +1,14 @@
 //! The member's trades of one batch, in ascending order of number.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use kairn_protocol::{
-    BlockHasher, OptionalTerms, RequestVersion, RollReason, RowGroup, SubmissionNotice,
-    TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber, TradeTerms, decode,
-    encode_into,
+    BlockHasher, CHILD_ID_SEPARATOR, OptionalTerms, RequestVersion, RollReason, RowGroup,
+    SubmissionNotice, TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber,
+    TradeTerms, decode, decode_next, encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +21,30 @@ pub struct BookedTrade {
     pub terms: TradeTerms,
     /// `None` instead of empty terms.
     pub optional_terms: Option<OptionalTerms>,
+    /// Present if a split created the trade. It then has the date and the id of the submitted one.
+    pub link: Option<ChildLink>,
     pub is_own_submission: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildLink {
+    pub parent: TradeNumber,
+    /// See [`kairn_protocol::SplitChild::part`].
+    pub part: u16,
+}
+
+/// The fields in which a submitted trade differs from its descendants.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RootTerms {
+    number: TradeNumber,
+    quantity: u64,
+    amount: u64,
+}
+
+impl From<&BookedTrade> for RootTerms {
+    fn from(root: &BookedTrade) -> Self {
+        Self { number: root.number, quantity: root.terms.quantity, amount: root.terms.amount }
+    }
 }
 
 impl From<&SubmissionNotice> for BookedTrade {
@@ -38,7 +64,15 @@ impl BookedTrade {
         (trade_date, trade_id): (TradeDate, TradeId),
         terms: TradeTerms,
     ) -> Self {
-        Self { number, trade_date, trade_id, terms, optional_terms: None, is_own_submission: false }
+        Self {
+            number,
+            trade_date,
+            trade_id,
+            terms,
+            optional_terms: None,
+            link: None,
+            is_own_submission: false,
+        }
     }
 
     /// Returns the trade that the member's own `row` of `group` states, or `None` if its id is invalid.
@@ -50,8 +84,17 @@ impl BookedTrade {
             trade_id: TradeId::from_parts(&group.id_prefix, row.id)?,
             terms: row.terms,
             optional_terms: row.optional_terms.as_deref().copied(),
+            link: None,
             is_own_submission: true,
         })
+    }
+
+    /// Returns the id that users see, which for a child ends with its part.
+    pub fn format_id(&self) -> String {
+        match self.link {
+            None => self.trade_id.as_str().to_owned(),
+            Some(link) => format!("{}{CHILD_ID_SEPARATOR}{}", self.trade_id, link.part),
+        }
     }
 
     #[inline]
@@ -118,12 +161,14 @@ pub(crate) struct NewTrade<'a> {
     pub match_state: MatchState,
     /// That of the member's row, if it is the submitter.
     pub version: RequestVersion,
+    /// Present for a child.
+    pub root: Option<RootTerms>,
 }
 
 impl<'a> NewTrade<'a> {
     #[inline]
     pub fn new(trade: &'a BookedTrade, match_state: MatchState) -> Self {
-        Self { trade, match_state, version: RequestVersion(0) }
+        Self { trade, match_state, version: RequestVersion(0), root: None }
     }
 }
 
@@ -134,6 +179,8 @@ const SEARCH_GROWTH_FACTOR: usize = 8;
 const OWN_SUBMISSION_FLAG: u8 = 1;
 /// The trade id is followed by a zero byte, and by the encoded [`OptionalTerms`].
 const OPTIONAL_TERMS_FLAG: u8 = 2;
+/// A [`ChildLink`] and [`RootTerms`] precede the optional terms, which every child has.
+const CHILD_FLAG: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Row {
@@ -194,18 +241,67 @@ impl Rows {
         let Row { number, terms, trade_date, flags, .. } = self.rows[index];
         let is_own_submission = flags & OWN_SUBMISSION_FLAG != 0;
         let (trade_id, optional_terms) = (self.get_id(index), self.get_optional_terms(index));
-        BookedTrade { number, trade_date, trade_id, terms, optional_terms, is_own_submission }
+        let link = self.get_origin(index).map(|(link, _)| link);
+        BookedTrade { number, trade_date, trade_id, terms, optional_terms, link, is_own_submission }
     }
 
     #[inline]
-    fn get_id(&self, index: usize) -> TradeId {
+    pub(crate) fn is_child(&self, index: usize) -> bool {
+        self.rows[index].flags & CHILD_FLAG != 0
+    }
+
+    #[inline]
+    fn get_origin(&self, index: usize) -> Option<(ChildLink, RootTerms)> {
+        if !self.is_child(index) {
+            return None;
+        }
+        decode_next(&mut self.split_id_bytes(index).1?).ok()
+    }
+
+    /// Returns the submitted trade from which the trade descends, or that trade itself.
+    pub fn get_root(&self, index: usize) -> BookedTrade {
+        let trade = self.get_trade(index);
+        let Some((_, RootTerms { number, quantity, amount })) = self.get_origin(index) else {
+            return trade;
+        };
+        BookedTrade {
+            number,
+            terms: TradeTerms { quantity, amount, ..trade.terms },
+            link: None,
+            ..trade
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_root_number(&self, index: usize) -> TradeNumber {
+        self.get_origin(index).map_or(self.rows[index].number, |(_, root)| root.number)
+    }
+
+    /// Returns the trades that the children among these have replaced.
+    pub fn iter_parents(&self) -> impl Iterator<Item = TradeNumber> {
+        (0..self.rows.len()).filter_map(|index| Some(self.get_origin(index)?.0.parent))
+    }
+
+    #[inline]
+    pub(crate) fn get_settlement_date(&self, index: usize) -> Option<TradeDate> {
+        self.get_optional_terms(index)?.settlement_date
+    }
+
+    #[inline]
+    pub(crate) fn get_id(&self, index: usize) -> TradeId {
         TradeId::new(self.split_id_bytes(index).0).expect("the table holds valid trade ids")
     }
 
     /// Returns `None` for a plain trade.
     #[inline]
     pub fn get_optional_terms(&self, index: usize) -> Option<OptionalTerms> {
-        let bytes = self.split_id_bytes(index).1?;
+        if self.rows[index].flags & OPTIONAL_TERMS_FLAG == 0 {
+            return None;
+        }
+        let mut bytes = self.split_id_bytes(index).1?;
+        if self.is_child(index) {
+            decode_next::<(ChildLink, RootTerms)>(&mut bytes).expect("the table holds valid links");
+        }
         Some(decode(bytes).expect("the table holds valid optional terms"))
     }
 
@@ -227,12 +323,17 @@ impl Rows {
     }
 
     #[inline]
-    fn push(&mut self, trade: &BookedTrade) {
+    fn push(&mut self, trade: &BookedTrade, root: Option<&RootTerms>) {
         let BookedTrade { number, trade_date, terms, is_own_submission, .. } = *trade;
         let mut flags = u8::from(is_own_submission) * OWN_SUBMISSION_FLAG;
         self.trade_ids.extend_from_slice(trade.trade_id.as_bytes());
         if let Some(optional_terms) = &trade.optional_terms {
-            encode_into(&(0u8, optional_terms), &mut self.trade_ids);
+            self.trade_ids.push(0);
+            if let Some(origin) = trade.link.zip(root) {
+                encode_into(&origin, &mut self.trade_ids);
+                flags |= CHILD_FLAG;
+            }
+            encode_into(optional_terms, &mut self.trade_ids);
             flags |= OPTIONAL_TERMS_FLAG;
         }
         self.search_keys.push(number.index_in_batch());
@@ -286,6 +387,17 @@ pub struct TradeTable {
     /// have version 0. Only the checkpoint stores it.
     #[serde(skip)]
     pub(crate) versions: Arc<Vec<RequestVersion>>,
+    #[serde(skip)]
+    summary: OnceLock<TableSummary>,
+}
+
+/// What the pending trades of a table include. It lets a scan skip the tables whose trades only wait for their date.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TableSummary {
+    /// Whether one last rolled for lack of cover.
+    pub has_shortage: bool,
+    /// By [`MatchState`].
+    pub has_match_state: [bool; 4],
 }
 
 impl TradeTable {
@@ -304,11 +416,24 @@ impl TradeTable {
     /// Appends `trade`, whose number is above [`Self::last_number`].
     #[inline]
     pub(crate) fn push(&mut self, new: &NewTrade) {
-        let NewTrade { trade, match_state, version } = *new;
-        Arc::make_mut(&mut self.rows).push(trade);
+        let NewTrade { trade, match_state, version, ref root } = *new;
+        Arc::make_mut(&mut self.rows).push(trade, root.as_ref());
         self.set_version(self.states.len(), version);
         self.states.push(RowState { stage: Stage::Pending, roll_reason: None, match_state });
         self.pending_count += 1;
+        self.summary.take();
+    }
+
+    /// The first call after a change reads the table.
+    pub(crate) fn get_summary(&self) -> &TableSummary {
+        self.summary.get_or_init(|| {
+            let mut summary = TableSummary { has_shortage: false, has_match_state: [false; 4] };
+            for state in self.states.iter().filter(|state| state.is_pending()) {
+                summary.has_shortage |= state.roll_reason.is_some_and(crate::backlog::is_shortage);
+                summary.has_match_state[state.match_state as usize] = true;
+            }
+            summary
+        })
     }
 
     #[inline]
@@ -468,11 +593,13 @@ impl TradeTable {
 
     pub fn set_match_state(&mut self, index: usize, state: MatchState) {
         self.states[index].match_state = state;
+        self.summary.take();
     }
 
     /// Records the outcome of a pending trade: it rolled for `roll_reason`, or is final if `None`.
     #[inline]
     pub fn set_outcome(&mut self, index: usize, roll_reason: Option<RollReason>) {
+        self.summary.take();
         let state = &mut self.states[index];
         state.roll_reason = roll_reason;
         if roll_reason.is_none() {
@@ -483,6 +610,7 @@ impl TradeTable {
 
     /// Keeps only the rows in `rolled`, which is in ascending order of index. All rows are pending.
     pub fn retain_rolled(&mut self, rolled: &[(usize, RollReason)]) {
+        self.summary.take();
         let rolled = rolled.iter().map(|(index, reason)| (*index, Some(*reason)));
         if rolled.len() * 2 < self.states.len() {
             *self = self.select_rolled(rolled);

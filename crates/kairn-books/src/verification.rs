@@ -137,7 +137,12 @@ impl Books {
         if is_backlog_carried && statement.extension.backlog != backlog_nets.summary {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
-        let date = TradeDate::from_time_ms(result.close_time_ms);
+        if result.business_day != frozen_account.current.dates.get_last_day() {
+            return Err(BooksError::UnexpectedEvent(
+                "a batch's business date is not the certified one",
+            ));
+        }
+        let date = result.get_business_date();
         let is_new_day =
             date != self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
         let opening = is_new_day.then(|| self.open_day(date, batch_id, &account)).transpose()?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Agreement, AgreementLimit, BatchId, CommandStream, HistoryEpochId, Holding, LogIndex, MemberId,
-    RequestKey, RequestVersion, RollReason, TradeDate, TradeKey, TradeNumber,
+    RequestKey, RequestVersion, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::{Books, FinishedRequest, PendingTrade, RollExplanation, TradeInstructions, TradeTable};
@@ -125,11 +125,6 @@ impl Books {
         self.account.current.availability.get(&member).copied()
     }
 
-    /// Returns why a trade cannot settle now under rules 6, whatever its parties' cover.
-    pub fn find_parking_reason(&self, pending: &PendingTrade) -> Option<RollReason> {
-        self.account.find_parking_reason(self.checkpoint.member, &pending.into())
-    }
-
     pub(crate) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
         self.checkpoint.backlog.iter_tables().chain(frozen).chain([&self.collecting.trades])
@@ -163,6 +158,11 @@ impl Books {
     }
 
     fn iter_pending_by_key(&self, key: TradeKey) -> impl Iterator<Item = PendingTrade> {
+        self.iter_candidates(key).filter(|pending| pending.trade.link.is_none())
+    }
+
+    /// Returns the pending trades whose id has `key`, and the children of such trades, in no order.
+    pub fn iter_candidates(&self, key: TradeKey) -> impl Iterator<Item = PendingTrade> {
         let periods = self.frozen.iter().map(|batch| &batch.period).chain([&self.collecting]);
         let indexes = periods.map(|period| &period.key_index).chain([&self.backlog_index]);
         let numbers = indexes.flat_map(move |index| index.iter_candidates(key));
@@ -177,7 +177,7 @@ impl Books {
         table.get_match_state(index).has_own_record().then(|| table.get_version(index))
     }
 
-    fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {
+    pub(crate) fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {
         if let Some((cover, reason)) =
             self.checkpoint.extension.cover.as_ref().zip(pending.roll_reason)
         {

@@ -120,7 +120,8 @@ fn net_excluded_trades(
         account.is_suspended || account.current.availability.values().any(|it| !it);
     let joined = Vec::from_iter(call.retried.iter());
     let (mut net, mut indexes) = (Net::default(), Vec::new());
-    for (&batch_id, table) in backlog.0.iter() {
+    for (&batch_id, table) in backlog.0.iter().filter(|(_, table)| table.get_summary().has_shortage)
+    {
         let numbers = TradeNumber::new(batch_id, 0)..TradeNumber::new(batch_id.next(), 0);
         let [start, end] =
             [numbers.start, numbers.end].map(|bound| joined.partition_point(|it| *it < bound));

@@ -247,7 +247,8 @@ fn find_final_outcome(
     own_bic: &str,
 ) -> Option<Outcome> {
     let outcome = match details.status {
-        TradeState::Pending => return None,
+        // The cancellation applies to the children.
+        TradeState::Pending | TradeState::Split => return None,
         TradeState::Settled => create_rejection(Code::AlreadySettled, "the trade has settled"),
         TradeState::Cancelled => Outcome::Cancelled { trade_number: details.trade_number.0 },
     };

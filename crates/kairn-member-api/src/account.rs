@@ -14,7 +14,9 @@ use super::{
     names::{Names, resolve_names},
     problems::list_problems,
     state::ApiState,
-    types::{Balances, FundingCallView, HoldingView, NodeRoleView, NodeStatus, U64, U128},
+    types::{
+        Balances, FundingCallView, HoldingView, NetworkState, NodeRoleView, NodeStatus, U64, U128,
+    },
 };
 
 /// Returns the member's identity, and how far its books have come.
@@ -46,7 +48,11 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
         },
         node_epoch: node.node_epoch().0,
         history_epoch: U64(cursor.epoch.0),
-        network_state: network.state,
+        network_state: match network.state {
+            NetworkState::Running if books.is_network_closed() => NetworkState::Closed,
+            state => state,
+        },
+        business_date: state.get_business_date(&books).to_string(),
         problems: problems.into_iter().map(Into::into).collect(),
     }))
 }

@@ -6,7 +6,7 @@ use kairn_member::{
     CallState, MemberNode,
     books::{NetTotals, WaitingNet, add_positions, get_carried},
 };
-use kairn_protocol::{CarriedTotals, FundingCall, Position, TradeDate};
+use kairn_protocol::{CarriedTotals, FundingCall, Position};
 
 use super::error::ApiError;
 
@@ -50,7 +50,7 @@ pub(super) async fn add_omitted_trades(
             net
         }
         (None, Some(_)) => {
-            let date = TradeDate::from_time_ms(call.close_time_ms);
+            let date = node.context().books.read().await.find_business_date(call);
             return Err(ApiError::unavailable(format!(
                 "the statements of {date} are missing, and hold the carried positions of batch {batch_id}"
             )));
@@ -74,7 +74,7 @@ async fn find_omitted_net(
     call: &FundingCall,
 ) -> Result<Option<(Vec<Position>, u64)>, ApiError> {
     let (context, batch_id) = (node.context(), call.batch_id);
-    let date = TradeDate::from_time_ms(call.close_time_ms);
+    let date = context.books.read().await.find_business_date(call);
     loop {
         let books = context.books.read().await;
         let state = books.list_calls().into_iter().find(|state| state.call.batch_id == batch_id);

@@ -287,6 +287,14 @@ impl ApiClient {
         self.get(&["trade"], &[("trade_id", Some(trade_id)), ("trade_date", trade_date)]).await
     }
 
+    pub async fn list_fails(
+        &self,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<FailPage, ApiClientError> {
+        self.get(&["fails"], &[("after", after), ("limit", Some(limit as u64))]).await
+    }
+
     pub async fn list_pending(
         &self,
         after: Option<u64>,

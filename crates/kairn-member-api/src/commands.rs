@@ -24,6 +24,7 @@ use super::{
     names::resolve_names,
     projection::find_shortfall,
     recovery::{check_withdrawal, is_recovering},
+    splits::{create_split_command, describe_split},
     state::{ApiState, NETWORK_TIMEOUT},
     trade_references::{parse_reference, resolve_references},
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
@@ -138,6 +139,11 @@ fn describe_receipt(receipt: Receipt, request: &CommandRequest) -> Result<Comman
         },
         _ => CommandResult::default(),
     };
+    if let (Receipt::Splits(results), CommandRequest::Split { trade_id, .. }) = (&receipt, request)
+        && let [result] = results[..]
+    {
+        return describe_split(result, trade_id);
+    }
     let outcome = match receipt {
         Receipt::InstructionOutcomes(outcomes) if outcomes.len() == 1 => outcomes[0],
         Receipt::Revoked { amount } => {
@@ -200,7 +206,7 @@ async fn send_request(
     let instruct = async |instruction, trade_id: &str, trade_date: Option<String>| {
         let reference = parse_reference(trade_id, trade_date.as_deref())?;
         let trade = resolve_references(node, (instruction, start), &[reference]).await?.remove(0);
-        let trade = trade.map_err(|error| error.into_api_error(&reference.0))?;
+        let trade = trade.map_err(|error| error.into_api_error(trade_id))?;
         let outcomes = node.instruct_trades(instruction, &[trade], Some(key), start).await;
         outcomes.map(Receipt::InstructionOutcomes).map_err(|error| describe_error(error, request))
     };
@@ -214,6 +220,10 @@ async fn send_request(
         }
         CommandRequest::Cancel { trade_id, trade_date } => {
             return instruct(Instruction::Cancel, &trade_id, trade_date).await;
+        }
+        CommandRequest::Split { trade_id, trade_date, quantity } => {
+            create_split_command(node, (&trade_id, trade_date.as_deref()), quantity.0, start)
+                .await?
         }
         CommandRequest::Authorise { .. } if node.requires_own_record() => {
             return Err(ApiError::invalid(

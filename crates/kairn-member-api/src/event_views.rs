@@ -5,8 +5,8 @@ use kairn_member::{
     statement::{describe_transfers, views::describe_roll_reason},
 };
 use kairn_protocol::{
-    AssetAmount, BatchResult, Command, Digest, Event, Instruction, InstructionOutcome, Outcome,
-    Receipt, RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, TradeAck, TradeAcks,
+    AssetAmount, BatchResult, Command, Event, Instruction, InstructionOutcome, Outcome, Receipt,
+    RecordedCommand, Row, RowGroup, RowResult, RowResults, Statement, TradeAck, TradeAcks,
     TradeDate, TradeGroup, TradeId, TradeInstruction, TradeNumber, TradeRejection,
 };
 
@@ -47,7 +47,7 @@ pub(super) fn count_items(event: &CheckedEvent) -> usize {
 pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView>) {
     let event = match event {
         CheckedEvent::Settled(statement, result) => {
-            return views.push(describe_statement(names, statement, &result.compute_digest()));
+            return views.push(describe_statement(names, statement, result));
         }
         CheckedEvent::Other(event) => event,
     };
@@ -86,6 +86,19 @@ pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Ve
         Event::IdHoldApplied { trade } => {
             views.push(describe_instruction(trade, Instruction::Hold, true))
         }
+        Event::TradeSplit(split) => views.push(EventView::TradeSplit {
+            trade_number: U64(split.parent.0),
+            children: split.children.map(Into::into).into(),
+        }),
+        Event::CancelledWithPredecessor { trade } => {
+            views.push(EventView::CancelledWithPredecessor { trade_number: U64(trade.0) })
+        }
+        Event::ChildInstructed {
+            trade,
+            instruction,
+            outcome: InstructionOutcome::Applied(_) | InstructionOutcome::Cancelled(_),
+            ..
+        } => push_own_instruction(trade, instruction, views),
         Event::PauseChanged { is_paused } => views.push(EventView::PauseChanged { is_paused }),
         Event::EpochBegan(epoch) => {
             let (history_epoch, settled_batch) = (U64(epoch.id.0), epoch.last_settled.0);
@@ -250,6 +263,7 @@ fn describe_group(names: &Names, group: &TradeGroup, acks: &TradeAcks, views: &m
                     trade_id,
                     terms: row.terms,
                     optional_terms: None,
+                    link: None,
                     is_own_submission: true,
                 };
                 push_accepted(names, &trade, false, views);
@@ -262,14 +276,17 @@ fn describe_group(names: &Names, group: &TradeGroup, acks: &TradeAcks, views: &m
     }
 }
 
-fn describe_statement(names: &Names, statement: &Statement, digest: &Digest) -> EventView {
+fn describe_statement(names: &Names, statement: &Statement, result: &BatchResult) -> EventView {
     let rolled = statement.rolled.iter().map(|(reason, numbers)| RolledTrades {
         reason: describe_roll_reason(*reason),
         trade_numbers: describe_numbers(numbers),
     });
     EventView::Settled {
         batch_id: statement.batch_id.0,
-        settlement_digest: digest.to_string(),
+        business_date: result.get_business_date().to_string(),
+        is_last_of_day: result.business_day.is_some_and(|day| day.is_last),
+        is_closed: result.business_day.is_some_and(|day| !day.is_open),
+        settlement_digest: result.compute_digest().to_string(),
         transfers: describe_transfers(names, statement).collect(),
         retried: describe_numbers(&statement.retried),
         rolled: rolled.collect(),

@@ -11,6 +11,7 @@ mod cursor;
 mod error;
 mod event_views;
 mod events;
+mod families;
 mod freshness;
 #[cfg(test)]
 mod freshness_tests;
@@ -33,6 +34,7 @@ mod scan_tests;
 mod server;
 mod shared_scan;
 mod shortfalls;
+mod splits;
 mod standby;
 mod state;
 mod statements;

@@ -5,7 +5,11 @@ use std::{cell::Cell, sync::Arc};
 use kairn_client::{ClientError, Directory};
 use kairn_member::{
     BookedTrade, Books, MemberNode, PendingTrade, TradeInstructions,
-    statement::{NameSource, describe_trade, views::describe_roll_reason},
+    books::Fail,
+    statement::{
+        NameSource, describe_trade,
+        views::{describe_roll_reason, describe_wait_reason},
+    },
 };
 use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, TradeNumberSet};
 
@@ -16,7 +20,8 @@ pub(crate) struct PendingState {
     pub pending: PendingTrade,
     instructions: TradeInstructions,
     is_held_for_conflict: bool,
-    parking_reason: Option<RollReason>,
+    wait_reason: Option<RollReason>,
+    fail: Option<Fail>,
 }
 
 impl PendingState {
@@ -24,25 +29,10 @@ impl PendingState {
         Self {
             instructions: books.get_instructions(pending.trade.number),
             is_held_for_conflict: books.is_conflict_held(pending.trade.number),
-            parking_reason: books.find_parking_reason(&pending),
+            wait_reason: books.find_wait_reason(&pending),
+            fail: books.find_fail(pending.trade.number),
             pending,
         }
-    }
-
-    /// Unlike the reason of the last roll, this follows the instructions and suspensions since then.
-    fn find_wait_reason(&self) -> Option<RollReason> {
-        use RollReason::*;
-        self.parking_reason.or(self.pending.roll_reason.filter(|reason| {
-            matches!(
-                reason,
-                OwnCash
-                    | OwnSecurities
-                    | CounterpartyCash
-                    | CounterpartySecurities
-                    | OwnNotAuthorised
-                    | OwnNoAnswer
-            )
-        }))
     }
 }
 
@@ -100,9 +90,9 @@ impl Names {
         PendingTradeView {
             trade: self.describe_trade(&pending.trade),
             roll_reason: pending.roll_reason.map(describe_roll_reason),
-            wait_reason: state
-                .find_wait_reason()
-                .map_or_else(|| "next_batch".to_owned(), describe_roll_reason),
+            wait_reason: describe_wait_reason(state.wait_reason),
+            age_days: state.fail.map(|fail| fail.age_days),
+            at_fault: state.fail.map(Into::into),
             is_held: instructions.own.is_held,
             is_held_by_counterparty: instructions.counterparty.is_held,
             is_cancel_requested: instructions.own.is_cancel_requested,

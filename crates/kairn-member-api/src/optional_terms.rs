@@ -51,7 +51,7 @@ pub(super) fn parse_optional_terms(
         _ if terms.settlement_date.is_some_and(|date| date < trade_date) => {
             "settlement_date is before trade_date"
         }
-        _ => "settlement_date, kind, after and allows_partial are not supported yet",
+        _ => return Ok(Some(Box::new(terms))),
     };
     Err(reason.to_owned())
 }

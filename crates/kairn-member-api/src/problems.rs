@@ -40,7 +40,9 @@ pub(super) async fn list_problems(
     probe: &NetworkProbe,
 ) -> Vec<Problem> {
     let mut problems = match probe.state {
-        NetworkState::Running | NetworkState::Paused => probe.outages.clone(),
+        NetworkState::Running | NetworkState::Paused | NetworkState::Closed => {
+            probe.outages.clone()
+        }
         NetworkState::Unreachable => vec![Problem {
             since_ms: Some(state.last_event_ms.load(Ordering::Relaxed)).filter(|it| *it > 0),
             ..Problem::new_outage(

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use axum::{Json, extract::State};
 use kairn_member::{
     FundingPolicy, MemberNode,
-    books::{Case, Exposure, Exposures},
+    books::{Case, Exposure, Exposures, NetTotals},
 };
-use kairn_protocol::{AssetId, Holding, TradeDate};
+use kairn_protocol::{AssetId, Holding, Position, TradeDate};
+use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -15,7 +16,10 @@ use super::{
     error::{ApiError, ApiResult, Query},
     names::{Names, resolve_names},
     state::ApiState,
-    types::{I128, LimitKind, LimitView, ProjectedAsset, Projection, U64, U128},
+    types::{
+        DatedAsset, I128, LimitKind, LimitView, ProjectedAsset, ProjectedDate, Projection, U64,
+        U128,
+    },
 };
 
 fn to_debit(net: i128) -> u128 {
@@ -122,7 +126,45 @@ impl FundingPlan<'_> {
             short_count: assets.iter().filter(|asset| asset.shortfall.0 > 0).count() as u64,
             assets,
             limits,
+            dates: Vec::new(),
         }
+    }
+
+    /// Lists at most `limit` assets of each date.
+    fn describe_dates(&self, names: &Names, limit: usize) -> Vec<ProjectedDate> {
+        let Exposures { dates, assets, balances, .. } = self.exposures;
+        let sum_nets = |asset| {
+            assets.get(&asset).map_or(0, |it| it.nets[Case::AllSettle as usize].iter().sum())
+        };
+        let mut projected_balances = FxHashMap::<AssetId, i128>::default();
+        let dates = dates.iter().map(|(date, exposure)| {
+            let NetTotals { trade_count, mut positions, .. } = exposure.net.compute_totals();
+            if positions.first().is_none_or(|position| position.asset != AssetId::CASH) {
+                positions.insert(0, Position { asset: AssetId::CASH, net: 0 });
+            }
+            let mut rows = Vec::from_iter(positions.into_iter().map(|Position { asset, net }| {
+                let balance = projected_balances
+                    .entry(asset)
+                    .or_insert_with(|| i128::from(balances.get(asset)) + sum_nets(asset));
+                *balance += net;
+                (asset, net, to_debit(*balance))
+            }));
+            rows[1..].sort_by_key(|(.., shortfall)| *shortfall == 0);
+            let describe = |&(asset, net, shortfall): &_| DatedAsset {
+                asset: names.get_asset_name(asset),
+                net: I128(net),
+                shortfall: U128(shortfall),
+            };
+            ProjectedDate {
+                settlement_date: date.to_string(),
+                trade_count,
+                withheld_count: exposure.parked_count,
+                assets: rows.iter().take(limit).map(describe).collect(),
+                asset_count: rows.len() as u64,
+                short_count: rows.iter().filter(|(.., shortfall)| *shortfall > 0).count() as u64,
+            }
+        });
+        dates.collect()
     }
 }
 
@@ -152,7 +194,7 @@ pub(super) async fn find_shortfall(
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ProjectionParameters {
-    /// The most assets, and the most limits, to list. The default is all.
+    /// The most assets, also of each date, and the most limits, to list. The default is all.
     limit: Option<usize>,
 }
 
@@ -171,13 +213,25 @@ pub(super) async fn get_projection(
     // After a missed close, such as in a pause, the trades settle under the limit of the present date.
     let time_ms = node.context().disk.environment.get_time_ms();
     let date = TradeDate::from_time_ms(close_time_ms.unwrap_or(0).max(time_ms));
+    let date = node
+        .context()
+        .books
+        .read()
+        .await
+        .get_business_day()
+        .map_or(date, |day| TradeDate(day.date.0 + u16::from(day.is_last)));
+    let limit = parameters.limit.unwrap_or(usize::MAX);
     let exposures = read_exposures(&state, &node).await;
     let policy = state.is_funding_enabled(&node).then(|| state.funding.clone());
     let describe = move |names: &Names, (exposures, policy): &(Arc<Exposures>, Option<_>)| {
-        FundingPlan { exposures, date }.describe(names, policy.as_ref())
+        let plan = FundingPlan { exposures, date };
+        Projection {
+            dates: plan.describe_dates(names, limit),
+            ..plan.describe(names, policy.as_ref())
+        }
     };
     let mut projection = state.convert(&node, (exposures, policy), describe).await?;
-    projection.assets.truncate(parameters.limit.unwrap_or(usize::MAX));
-    projection.limits.truncate(parameters.limit.unwrap_or(usize::MAX));
+    projection.assets.truncate(limit);
+    projection.limits.truncate(limit);
     Ok(Json(Projection { close_time_ms, ..projection }))
 }

@@ -62,6 +62,11 @@ async fn only_a_selection_by_counterparty_waits_for_other_scans() {
     let (_fixture, node, state, trade) = start_buyer().await;
     let hold = (Instruction::Hold, node.context().order.start_request(None));
     let references = [(trade.trade_id, Some(trade.trade_date)), (trade.trade_id, None)];
+    let references = references.map(|(trade_id, trade_date)| crate::trade_references::Reference {
+        trade_id,
+        part: None,
+        trade_date,
+    });
     let listed = async { resolve_references(&node, hold, &references).await.unwrap() };
     assert_eq!(count_waits(&node, listed).await, 0, "resolve_references");
 

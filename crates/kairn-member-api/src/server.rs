@@ -69,6 +69,7 @@ fn create_protected_routes(
         .routes(routes!(submission::submit_trades))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::list_pending))
+        .routes(routes!(trades::list_fails))
         .routes(routes!(commands::execute_command))
         .routes(routes!(commands::set_funding))
         .routes(routes!(commands::rotate_key))

@@ -6,7 +6,7 @@ use kairn_member::{
     MemberNode,
     books::{RollExplanation, Shortfalls},
 };
-use kairn_protocol::{BatchResult, Statement, TradeDate};
+use kairn_protocol::{BatchResult, Statement};
 
 use super::error::ApiError;
 
@@ -34,7 +34,7 @@ pub(super) async fn explain_statement(
     let (context, batch_id) = (node.context(), result.batch_id);
     let mut explanation = context.books.read().await.get_explanation(batch_id);
     if explanation.is_none() {
-        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let date = result.get_business_date();
         let mut archived_batch = context.archived_batch.subscribe();
         let read = || context.disk.run(move |disk| disk.read_statement(date, batch_id));
         let is_archived = *archived_batch.borrow() >= batch_id;

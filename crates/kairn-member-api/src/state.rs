@@ -145,6 +145,12 @@ impl ApiState {
         self.funding.batch_cash_limit.is_some() && node.is_funding_enabled()
     }
 
+    /// Without a calendar, it is the UTC date of this machine.
+    pub(super) fn get_business_date(&self, books: &kairn_member::Books) -> TradeDate {
+        let utc_date = TradeDate::from_time_ms(self.environment.get_time_ms());
+        books.get_business_day().map_or(utc_date, |day| day.date)
+    }
+
     /// Books that are still catching up would show old balances as current.
     pub(super) fn get_ready_node(&self) -> Result<MemberNode, ApiError> {
         let node = Some(self.get_node()?).filter(are_books_readable);

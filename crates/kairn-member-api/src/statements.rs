@@ -13,7 +13,7 @@ use axum::{
 };
 use futures::stream;
 use kairn_member::{
-    MemberNode,
+    Books, MemberNode,
     statement::{ArchiveReader, Day, ReadError},
 };
 use kairn_protocol::{TradeDate, parse_trade_date};
@@ -51,7 +51,7 @@ pub(super) struct StatementParameters {
     last_batch: Option<u64>,
 }
 
-/// Streams the balances, movements, settled, cancelled and pending trades of one UTC date.
+/// Streams the balances, movements, settled, cancelled and pending trades of one business date.
 #[utoipa::path(get, path = "/v1/statements/{date}",
     params(("date" = String, Path, description = "YYYY-MM-DD"), StatementParameters),
     responses((status = OK, description = "The statement",
@@ -73,10 +73,12 @@ async fn build_response(
     let node = state.get_ready_node()?;
     let today = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
     // A node that was cut off before midnight lacks the last batches, and cannot tell.
-    if date < today
-        && parameters.last_batch.is_none()
-        && node.read_books(|books| books.checkpoint().date).await <= date
-    {
+    let has_date_ended = move |books: &Books| {
+        let checkpoint = books.checkpoint();
+        let is_day_end = checkpoint.get_business_day().is_some_and(|day| day.is_last);
+        (checkpoint.date, is_day_end) > (date, false)
+    };
+    if date < today && parameters.last_batch.is_none() && !node.read_books(has_date_ended).await {
         state.get_current_node().await?;
     }
     let checkpoint = node.read_books(|books| books.checkpoint().clone()).await;

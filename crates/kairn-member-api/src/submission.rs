@@ -37,8 +37,7 @@ pub(super) const FIRST_TOKEN_HEADER: &str = "First-Order-Token";
 /// How long a request waits for room in a full outbox, or for earlier submissions.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
 /// The ledger has one rejection for both ends of its window, whose text is meant for a past date.
-const FUTURE_DATE_REASON: &str =
-    "trade_date is in the future; use the day on which the trade was made, not its settlement date";
+const FUTURE_DATE_REASON: &str = "trade_date is in the future; use the day on which the trade was made, and pass a later day as settlement_date";
 const STALE_NAMES_REASON: &str = "the node does not know the row's BIC or ISIN, and cannot ask the network now, \
     so the row is not queued; check it, and submit it again";
 const UNKNOWN_HOLD_REASON: &str = "trade_id was already accepted with other terms, and the node has not yet read \
@@ -181,13 +180,11 @@ async fn mark_held_conflicts(
     let mut conflicts = Vec::from_iter(conflicts);
     let select_held = move |books: &Books| {
         conflicts.retain(|(_, row)| {
-            books.find_pending_by_key(row.trade_date, row.trade_id.compute_key()).is_some_and(
-                |it| {
-                    !it.trade.is_own_submission
-                        && it.trade.terms.counterparty == row.terms.counterparty
-                        && books.get_instructions(it.trade.number).own.is_held
-                },
-            )
+            books.iter_family(row.trade_date, row.trade_id.compute_key()).any(|it| {
+                !it.trade.is_own_submission
+                    && it.trade.terms.counterparty == row.terms.counterparty
+                    && books.get_instructions(it.trade.number).own.is_held
+            })
         });
         conflicts
     };

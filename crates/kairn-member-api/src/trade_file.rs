@@ -28,7 +28,10 @@ pub fn format_trade_file(page: &QueuedPage) -> Vec<u8> {
             trade;
         let holds_conflicts = page.no_conflict_hold_indexes.binary_search(&index).is_err();
         let fields = (trade_id, trade_date, buyer, seller, isin, quantity, amount, holds_conflicts);
-        let optional_fields = Vec::from_iter(columns.iter().map(|(_, format)| format(trade)));
+        let optional_fields = Vec::from_iter(columns.iter().map(|(name, format)| {
+            let is_flag = matches!(*name, "allows_partial" | "hold");
+            format(trade).or_else(|| is_flag.then(|| "false".to_owned()))
+        }));
         writer
             .serialize((fields, optional_fields))
             .expect("a row is flat, and the output is memory");

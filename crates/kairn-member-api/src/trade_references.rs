@@ -13,12 +13,13 @@ use kairn_member::{Books, InstructedTrade, MemberNode, NewRow, RequestStart};
 use kairn_protocol::{
     BatchId, Instruction, MemberId, TradeDate, TradeId, TradeKey, TradeNumber,
     limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
-    parse_trade_date,
+    parse_trade_date, split_child_id,
 };
 use rustc_hash::FxHashSet;
 
 use super::{
     error::ApiError,
+    families::find_in_family,
     freshness::wait_for_accepted_trades,
     state::{ApiState, NETWORK_TIMEOUT},
 };
@@ -30,7 +31,15 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// fit [`MAX_TRADE_LOOKUPS`].
 const MAX_CLOCK_LAG_DAYS: u16 = 800;
 
-pub(super) type Reference = (TradeId, Option<TradeDate>);
+#[derive(Clone, Copy)]
+pub(super) struct Reference {
+    pub trade_id: TradeId,
+    /// Selects a child of that trade.
+    pub part: Option<u16>,
+    pub trade_date: Option<TradeDate>,
+}
+
+type RootReference = (TradeId, Option<TradeDate>);
 
 /// Why a reference names no trade.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -42,7 +51,12 @@ pub(super) enum Unresolved {
 }
 
 impl Unresolved {
-    pub fn into_api_error(self, trade_id: &TradeId) -> ApiError {
+    /// `dates` has none, or several.
+    pub fn from_dates(dates: BTreeSet<TradeDate>) -> Self {
+        if dates.is_empty() { Self::NotFound } else { Self::Ambiguous(dates) }
+    }
+
+    pub fn into_api_error(self, trade_id: &str) -> ApiError {
         match self {
             Self::NotFound => ApiError::not_found(format!(
                 "the member has no trade with trade_id {trade_id:?} that is pending or within the retention window"
@@ -65,24 +79,25 @@ pub(super) fn parse_reference(
         ))
     };
     let trade_date = trade_date.map(parse_trade_date).transpose();
-    Ok((
-        TradeId::new(trade_id.as_bytes()).ok_or_else(invalid_id)?,
-        trade_date.map_err(|error| ApiError::invalid(format!("trade_date {error}")))?,
-    ))
+    let (root_id, part) = split_child_id(trade_id);
+    Ok(Reference {
+        trade_id: TradeId::new(root_id.as_bytes()).ok_or_else(invalid_id)?,
+        part,
+        trade_date: trade_date.map_err(|error| ApiError::invalid(format!("trade_date {error}")))?,
+    })
 }
 
 fn select_date(dates: BTreeSet<TradeDate>) -> Result<TradeDate, Unresolved> {
     match dates.first() {
-        None => Err(Unresolved::NotFound),
         Some(date) if dates.len() == 1 => Ok(*date),
-        Some(_) => Err(Unresolved::Ambiguous(dates)),
+        _ => Err(Unresolved::from_dates(dates)),
     }
 }
 
 /// Returns the dates on which the outbox or the books have the id with `key`. Ask the ledger after this, because a
 /// row leaves the outbox before the books have its trade.
 fn list_local_dates(node: &MemberNode, books: &Books, key: TradeKey) -> BTreeSet<TradeDate> {
-    let pending = books.list_pending_by_key(key).into_iter().map(|it| it.trade.trade_date);
+    let pending = books.iter_candidates(key).map(|it| it.trade.trade_date);
     let late = books.list_late_trades(key).into_iter().map(|it| it.trade.trade_date);
     pending.chain(late).chain(node.context().outbox.list_queued_dates(key)).collect()
 }
@@ -108,16 +123,42 @@ pub(super) async fn find_trade_date(
         dates.extend(search(&retained_dates).await?);
         *state.retained_dates.lock() = retained_dates;
     }
-    select_date(dates).map_err(|error| error.into_api_error(&trade_id))
+    select_date(dates).map_err(|error| error.into_api_error(trade_id.as_str()))
 }
 
-/// Returns the trade of each of `references`. A dated one that is pending or queued needs no query.
-///
-/// An id without a date is ambiguous even if its other trade is final, because the caller may mean that one.
+/// Returns the trade of each of `references`.
 pub(super) async fn resolve_references(
     node: &MemberNode,
-    (instruction, start): (Instruction, RequestStart),
+    request: (Instruction, RequestStart),
     references: &[Reference],
+) -> Result<Vec<Result<InstructedTrade, Unresolved>>, ApiError> {
+    let (children, roots): (Vec<Reference>, Vec<_>) =
+        references.iter().partition(|it| it.part.is_some());
+    let roots = Vec::from_iter(roots.iter().map(|it| (it.trade_id, it.trade_date)));
+    let roots = resolve_roots(node, request, &roots).await?;
+    if children.is_empty() {
+        return Ok(roots);
+    }
+    // The counterparty may have reported a split that the books have not read yet.
+    wait_for_accepted_trades(node, NETWORK_TIMEOUT).await?;
+    let find_children = move |books: &Books| {
+        Vec::from_iter(children.into_iter().map(|Reference { trade_id, part, trade_date }| {
+            let (trade, ..) = find_in_family(books, (trade_id, part), trade_date)
+                .map_err(Unresolved::from_dates)?;
+            Ok(InstructedTrade::from(&trade))
+        }))
+    };
+    let mut trades = [roots, node.read_books(find_children).await].map(Vec::into_iter);
+    Ok(references.iter().filter_map(|it| trades[usize::from(it.part.is_some())].next()).collect())
+}
+
+/// A dated reference that is pending or queued needs no query.
+///
+/// An id without a date is ambiguous even if its other trade is final, because the caller may mean that one.
+async fn resolve_roots(
+    node: &MemberNode,
+    (instruction, start): (Instruction, RequestStart),
+    references: &[RootReference],
 ) -> Result<Vec<Result<InstructedTrade, Unresolved>>, ApiError> {
     let (reader, listed) = (node.clone(), references.to_vec());
     let search = move |books: &Books| {
@@ -143,7 +184,7 @@ pub(super) async fn resolve_references(
         wait_for_accepted_trades(node, NETWORK_TIMEOUT).await?;
     }
     let trades = references.iter().zip(dates).map(|(&(trade_id, _), dates)| {
-        select_date(dates).map(|trade_date| InstructedTrade { trade_date, trade_id })
+        select_date(dates).map(|trade_date| InstructedTrade::new(trade_date, trade_id))
     });
     Ok(trades.collect())
 }
@@ -153,7 +194,7 @@ pub(super) async fn resolve_references(
 async fn search_ledger(
     node: &MemberNode,
     start: RequestStart,
-    references: &[Reference],
+    references: &[RootReference],
     dates: &mut [BTreeSet<TradeDate>],
 ) -> Result<bool, ApiError> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -244,10 +285,7 @@ pub(super) async fn select_counterparty_trades(
     counterparty: MemberId,
 ) -> Result<Vec<Result<InstructedTrade, Unresolved>>, ApiError> {
     let outbox = &node.context().outbox;
-    let get_id = |row: &NewRow| InstructedTrade {
-        trade_date: row.trade.trade_date,
-        trade_id: row.trade.trade_id,
-    };
+    let get_id = |row: &NewRow| InstructedTrade::new(row.trade.trade_date, row.trade.trade_id);
     let is_selected = |row: &NewRow| row.trade.terms.counterparty == counterparty;
     let queued = Vec::from_iter(outbox.list_rows(usize::MAX, is_selected).await.iter().map(get_id));
     let mut open_ids = FxHashSet::from_iter(queued.iter().copied());
@@ -260,12 +298,13 @@ pub(super) async fn select_counterparty_trades(
     wait_for_accepted_trades(node, NETWORK_TIMEOUT).await?;
     let select = move |books: &Books| {
         let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
-        let pending = trades.filter(|trade| trade.terms.counterparty == counterparty);
-        let pending = pending
-            .map(|it| Ok(InstructedTrade { trade_date: it.trade_date, trade_id: it.trade_id }));
+        let pending = trades.filter(|trade| {
+            trade.terms.counterparty == counterparty && !books.is_split(trade.number)
+        });
+        let pending = pending.map(|trade| Ok(InstructedTrade::from(&trade)));
         let queued = queued.into_iter().filter(|it| {
             open_ids.remove(it)
-                && books.find_pending_by_key(it.trade_date, it.trade_id.compute_key()).is_none()
+                && books.iter_family(it.trade_date, it.trade_id.compute_key()).next().is_none()
         });
         let queued = queued
             .map(|it| if shared_ids.contains(&it) { Err(Unresolved::NotFound) } else { Ok(it) });
@@ -280,7 +319,9 @@ pub(super) async fn select_rejected_trades(
     counterparty: MemberId,
 ) -> Vec<InstructedTrade> {
     let ids = node.read_books(move |books| books.list_rejected_ids(counterparty)).await;
-    ids.into_iter().map(|(trade_date, trade_id)| InstructedTrade { trade_date, trade_id }).collect()
+    ids.into_iter()
+        .map(|(trade_date, trade_id)| InstructedTrade::new(trade_date, trade_id))
+        .collect()
 }
 
 #[cfg(test)]

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use kairn_member::statement::views::{
-    BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, I128, MovementKind,
+    BalanceLine, CounterpartyLine, DailyStatement, FaultView, FinalTradeLine, I128, MovementKind,
     MovementView, PendingLine, TradeKindView, TradeState, TradeView, U64, U128,
 };
 
-pub use self::events::{EventPage, EventView, RolledTrades};
+pub use self::events::{ChildView, EventPage, EventView, RolledTrades};
 
 define_keywords! {
     /// `queued`: no answer yet, but the trade is in the durable outbox and will be sent.
@@ -27,9 +27,10 @@ define_keywords! {
     #[derive(Default)]
     NodeRoleView { #[default] Active, Standby, Superseded }
     /// `paused`: trades and commands are taken, but no batch closes until the operator resumes.
+    /// `closed`: trades and commands are taken, and trades settle from the calendar's next opening.
     /// `unreachable`: no majority of replicas answers.
     #[derive(Default)]
-    NetworkState { #[default] Running, Paused, Unreachable }
+    NetworkState { #[default] Running, Paused, Closed, Unreachable }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -73,6 +74,9 @@ pub struct NodeStatus {
     pub history_epoch: U64,
     #[serde(default)]
     pub network_state: NetworkState,
+    /// That of the last frozen batch. Without a calendar, it is the UTC date.
+    #[serde(default)]
+    pub business_date: String,
     /// Outages first. It is empty while all is well.
     #[serde(default)]
     pub problems: Vec<ProblemView>,
@@ -111,6 +115,32 @@ pub struct Projection {
     /// The number of assets with a `shortfall`.
     pub short_count: u64,
     pub limits: Vec<LimitView>,
+    /// The settlement dates that have not opened, in ascending order. No other field counts their trades.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dates: Vec<ProjectedDate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProjectedDate {
+    pub settlement_date: String,
+    /// The trades that wait only for the date, or also for a predecessor.
+    pub trade_count: u64,
+    /// The date's other trades, which are in no net.
+    pub withheld_count: u64,
+    /// Cash, then the instruments with a shortfall, then the others with a net.
+    pub assets: Vec<DatedAsset>,
+    /// The number of `assets` without the request's `limit`.
+    pub asset_count: u64,
+    pub short_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatedAsset {
+    pub asset: String,
+    /// Negative for a debit.
+    pub net: I128,
+    /// The deposit, in all, with which the balance covers `net` after every earlier eligible trade has settled.
+    pub shortfall: U128,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -252,7 +282,8 @@ pub struct PendingTradeView {
     pub trade: TradeView,
     /// Why the trade last rolled: `own_cash`, `own_securities`, `counterparty_cash`,
     /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended`, `cancelling`,
-    /// `own_unmatched`, `counterparty_unmatched`, `own_not_authorised` or `own_no_answer`.
+    /// `own_unmatched`, `counterparty_unmatched`, `own_not_authorised`, `own_no_answer`, `not_due`,
+    /// `network_closed`, `awaits_predecessor` or `split`.
     pub roll_reason: Option<String>,
     /// Why the trade waits now: one of the values of `roll_reason`, or `next_batch` if no reason remains.
     #[serde(default)]
@@ -272,6 +303,24 @@ pub struct PendingTradeView {
     /// The trade is unmatched, so this member can cancel it alone.
     #[serde(default)]
     pub awaits_counterparty_submission: bool,
+    /// The business days since the one on which the trade was due. It is absent before that day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_days: Option<u16>,
+    /// Present with `age_days`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_fault: Option<FaultView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailPage {
+    pub trades: Vec<PendingTradeView>,
+    /// The last business date that has opened.
+    pub business_date: String,
+    /// Whether that date's last batch has settled.
+    pub is_final: bool,
+    /// The value of `after` for the next page, if there is one.
+    pub next: Option<U64>,
+    pub total_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -289,6 +338,9 @@ pub struct TradeDetails {
     /// node's archive lacks.
     pub trade: Option<TradeView>,
     pub pending: Option<PendingTradeView>,
+    /// The ids of the two trades that replaced it. One that has been final for a retention window is omitted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -418,6 +470,12 @@ pub enum CommandRequest {
         trade_id: String,
         trade_date: Option<String>,
     },
+    /// Replaces a sale that has `allows_partial` with two children, of which the first has `quantity`.
+    Split {
+        trade_id: String,
+        trade_date: Option<String>,
+        quantity: U64,
+    },
     SetAgreements {
         agreements: Vec<AgreementView>,
     },
@@ -441,6 +499,9 @@ pub struct CommandResult {
     /// After a withdrawal, the projected shortfall of its asset, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub projected_shortfall: Option<U128>,
+    /// After a split.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<ChildView>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

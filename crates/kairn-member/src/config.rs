@@ -67,7 +67,7 @@ impl MemberConfig {
 
 impl Validate for MemberConfig {
     fn validate(&self) -> Result<(), String> {
-        let FundingPolicy { batch_cash_limit, daily_cash_limit, requires_own_record } =
+        let FundingPolicy { batch_cash_limit, daily_cash_limit, requires_own_record, .. } =
             self.funding;
         if batch_cash_limit > Some(MAX_AMOUNT) {
             return Err("funding.batch_cash_limit must be at most 2^63 - 1".to_owned());

@@ -8,7 +8,7 @@ use kairn_protocol::{
     TradeInstruction, TradeNumber, TradeReference,
 };
 
-use crate::{Books, MemberError, context::Context};
+use crate::{BookedTrade, Books, MemberError, context::Context};
 
 /// This many of the longest items fit one command.
 pub const MAX_KEYED_INSTRUCTIONS: usize = 4096;
@@ -19,6 +19,23 @@ const MAX_COMMANDS_IN_FLIGHT: usize = 2;
 pub struct InstructedTrade {
     pub trade_date: TradeDate,
     pub trade_id: TradeId,
+    /// Selects a pending child of the trade with that date and id.
+    pub child: Option<TradeNumber>,
+}
+
+impl InstructedTrade {
+    pub fn new(trade_date: TradeDate, trade_id: TradeId) -> Self {
+        Self { trade_date, trade_id, child: None }
+    }
+}
+
+impl From<&BookedTrade> for InstructedTrade {
+    fn from(trade: &BookedTrade) -> Self {
+        Self {
+            child: trade.link.map(|_| trade.number),
+            ..Self::new(trade.trade_date, trade.trade_id)
+        }
+    }
 }
 
 /// `None` is a cancellation that a later request has superseded.
@@ -27,15 +44,17 @@ type Item = Option<(TradeReference, TradeInstruction)>;
 /// A number also finds a trade whose date has left the retention window.
 fn create_item(
     books: &Books,
-    InstructedTrade { trade_date, trade_id }: InstructedTrade,
+    InstructedTrade { trade_date, trade_id, child }: InstructedTrade,
     instruction: Instruction,
 ) -> (TradeReference, TradeInstruction) {
-    let pending = books.find_pending_by_key(trade_date, trade_id.compute_key());
-    let number = pending.map(|pending| pending.trade.number);
+    // The ledger applies an instruction for a split trade to its descendants.
+    let family = books.iter_family(trade_date, trade_id.compute_key());
+    let pending = child.or_else(|| family.map(|pending| pending.trade.number).min());
+    let number = child.or_else(|| Some(books.find_root(pending?)?.number));
     let instruction = match instruction {
         Instruction::Hold => TradeInstruction::Hold,
         Instruction::Release => TradeInstruction::Release {
-            accepted_terms: number.and_then(|number| books.compute_terms_digest(number)),
+            accepted_terms: pending.and_then(|number| books.compute_terms_digest(number)),
         },
         Instruction::Cancel => TradeInstruction::Cancel,
     };
@@ -153,7 +172,7 @@ impl Context {
         start: RequestStart,
     ) -> Result<(), MemberError> {
         let Some(first_number) = self.order.find_first_unread_trade(&start)? else { return Ok(()) };
-        for (item, InstructedTrade { trade_date, trade_id }) in items.iter_mut().zip(trades) {
+        for (item, InstructedTrade { trade_date, trade_id, .. }) in items.iter_mut().zip(trades) {
             let key = trade_id.compute_key();
             // In this order, a row that is rejected meanwhile is found.
             if let Some((

@@ -224,6 +224,9 @@ impl MemberNode {
         let intake = Mutex::new(intake.or_else(open_intake));
 
         let requires_own_record = config.funding.requires_own_record;
+        if config.funding.splits_deliverable {
+            tasks.spawn(crate::funding::split_deliverable_parts(context.clone()));
+        }
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
         tasks.spawn(send_commands(context.clone()));
         tasks.spawn(funder.run());

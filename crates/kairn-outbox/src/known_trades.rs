@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use kairn_protocol::{
-    OptionalTerms, SubmissionNotice, TaggedFields, TradeNumber, TradeTerms, limits::MAX_AMOUNT,
+    OptionalTerms, SubmissionNotice, TaggedFields, TradeKind, TradeNumber, TradeTerms,
+    limits::MAX_AMOUNT,
 };
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -45,7 +46,12 @@ impl KnownTrade {
     pub fn is_disputed_by(&self, row: &NewRow) -> bool {
         let TradeTerms { counterparty, quantity, amount, .. } = row.trade.terms;
         // The ledger rejects invalid terms before it compares them.
-        [quantity, amount].iter().all(|it| (1..=MAX_AMOUNT).contains(it))
+        let kind = row.optional_terms.as_ref().map_or(TradeKind::Dvp, |terms| terms.kind);
+        let is_valid = |value, is_absent| {
+            if is_absent { value == 0 } else { (1..=MAX_AMOUNT).contains(&value) }
+        };
+        is_valid(quantity, kind == TradeKind::Payment)
+            && is_valid(amount, kind == TradeKind::Free)
             && counterparty == self.trade.terms.counterparty
             && !(self.has_terms_of(row) || row.ignores_conflict || self.is_own_submission)
     }

@@ -7,6 +7,15 @@ use crate::{Trade, TradeNumber};
 /// Joins the id of a submitted trade and a [`SplitChild::part`]. No submitted id has it.
 pub const CHILD_ID_SEPARATOR: char = '·';
 
+/// Returns the submitted id and the part that a child's id names. Any other text has no part.
+pub fn split_child_id(text: &str) -> (&str, Option<u16>) {
+    let child = text.split_once(CHILD_ID_SEPARATOR).and_then(|(root_id, part)| {
+        let is_canonical = part.starts_with(|first| ('1'..='9').contains(&first));
+        Some((root_id, Some(part.parse().ok().filter(|_| is_canonical)?)))
+    });
+    child.unwrap_or((text, None))
+}
+
 /// One item of [`crate::Command::SplitTrades`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SplitRequest {

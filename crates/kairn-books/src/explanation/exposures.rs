@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    AssetId, BatchId, FundingCall, Holding, MemberId, RollReason, Side, TradeDate, TradeNumber,
-    limits::MAX_BATCHES_IN_FLIGHT,
+    AssetId, BatchId, FundingCall, Holding, MemberId, RollReason, Side, TradeDate, TradeId,
+    TradeNumber, limits::MAX_BATCHES_IN_FLIGHT,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::BooksSnapshot;
-use crate::{CallState, backlog::is_shortage, trade_table::TradeState};
+use crate::{
+    Amounts, CallState,
+    backlog::is_shortage,
+    net::Net,
+    trade_table::{TradeState, TradeTable},
+};
 
 /// Which trades settle. The member needs cover for both cases.
 #[derive(Clone, Copy)]
@@ -48,8 +53,18 @@ impl Exposure {
     }
 }
 
+/// The trades of one settlement date that has not opened.
+#[derive(Default)]
+pub struct DateExposure {
+    /// The trades that wait only for the date, or also for a predecessor.
+    pub net: Net,
+    pub parked_count: u64,
+}
+
 #[derive(Default)]
 pub struct Exposures {
+    pub dates: BTreeMap<TradeDate, DateExposure>,
+    pub balances: Amounts,
     /// The collecting batch, and the number of eligible trades that no frozen batch has.
     pub batch_id: BatchId,
     pub trade_count: u64,
@@ -97,19 +112,41 @@ impl BooksSnapshot {
                 .filter_map(|(id, limit)| Some((*id, (limit.get_value()?, 0))))
                 .collect(),
             calls: self.calls.clone(),
+            balances: self.account.balances.clone(),
             cash_paid: self.cash_paid.clone(),
             ..Exposures::default()
         };
         // By batch and counterparty. In the worst case, no leg offsets another.
         let mut legs = FxHashMap::<(u8, MemberId, AssetId), i128>::default();
-        let tables = self.backlog.iter_tables().chain(&self.tail);
-        let trades =
-            tables.flat_map(|table| table.iter_indexes(|_| true).map(|it| table.get_state(it)));
-        for trade @ TradeState { number, terms, roll_reason, .. } in trades {
+        let (due_date, mut pending_ids) = (self.account.current.dates.get_due_date(), None);
+        for (table, index) in self.iter_rows() {
+            let trade @ TradeState { number, terms, roll_reason, .. } = table.get_state(index);
+            let mut parking_reason = self.account.find_parking_reason(self.member, &trade);
+            if parking_reason == Some(RollReason::Split) {
+                continue;
+            }
             if !trade.is_own_submission {
                 self.add_agreement_use(&mut exposures, terms.counterparty, terms.amount);
             }
-            let parking_reason = self.account.find_parking_reason(self.member, &trade);
+            if !roll_reason.is_some_and(is_shortage)
+                && let Some(optional) = table.get_rows().get_optional_terms(index)
+            {
+                if let Some(date) = optional.settlement_date.filter(|date| *date > due_date) {
+                    let exposure = exposures.dates.entry(date).or_default();
+                    match parking_reason {
+                        None => exposure.net.add_trade(&terms),
+                        Some(_) => exposure.parked_count += 1,
+                    }
+                    continue;
+                }
+                if let Some(id) = optional.after.filter(|_| parking_reason.is_none())
+                    && pending_ids
+                        .get_or_insert_with(|| self.find_pending_predecessors())
+                        .contains(&id)
+                {
+                    parking_reason = Some(RollReason::AwaitsPredecessor);
+                }
+            }
             exposures.parked_count += u64::from(parking_reason.is_some());
             if let Some(RollReason::Cancelling | RollReason::OwnHold | RollReason::OwnUnmatched) =
                 parking_reason
@@ -153,6 +190,23 @@ impl BooksSnapshot {
             }
         }
         exposures
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = (&TradeTable, usize)> {
+        let tables = self.backlog.iter_tables().chain(&self.tail);
+        tables.flat_map(|table| table.iter_indexes(|_| true).map(move |index| (table, index)))
+    }
+
+    /// Returns the ids that a pending trade names as `after`, and under which a trade is pending.
+    fn find_pending_predecessors(&self) -> FxHashSet<(TradeDate, TradeId)> {
+        let named = self
+            .iter_rows()
+            .filter_map(|(table, index)| table.get_rows().get_optional_terms(index)?.after);
+        let named = FxHashSet::from_iter(named);
+        let ids = self
+            .iter_rows()
+            .map(|(table, index)| (table.get_trade_date(index), table.get_rows().get_id(index)));
+        ids.filter(|id| named.contains(id)).collect()
     }
 
     /// The default agreement has one limit for each submitter that it covers.

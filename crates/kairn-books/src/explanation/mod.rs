@@ -5,6 +5,7 @@
 //! [`RollExplanation`] and the [`Exposures`] all use it, so they cannot disagree.
 
 mod cover;
+mod deliverable;
 mod exposures;
 mod shortfalls;
 mod snapshot;
@@ -15,7 +16,7 @@ pub(crate) use self::{
     shortfalls::explain_rolls,
 };
 pub use self::{
-    exposures::{Case, Exposure, Exposures},
+    exposures::{Case, DateExposure, Exposure, Exposures},
     shortfalls::Shortfalls,
     snapshot::BooksSnapshot,
     statement::{RefinedReasons, RollExplanation},

@@ -83,7 +83,8 @@ impl Books {
 impl BooksSnapshot {
     pub(super) fn compute_shortfalls(&self) -> Arc<Shortfalls> {
         let Some(cover) = &self.cover else { return Arc::default() };
-        let trades = self.backlog.iter_tables().flat_map(|table| {
+        let tables = self.backlog.iter_tables().filter(|table| table.get_summary().has_shortage);
+        let trades = tables.flat_map(|table| {
             table.iter_indexes(|state| !state.is_unmatched()).filter_map(move |index| {
                 let reason = table.get_roll_reason(index).filter(|reason| {
                     reason.is_own_shortage()

@@ -23,6 +23,7 @@ impl Books {
             let (TradeAck::Accepted(number) | TradeAck::Duplicate(number)) = ack else { continue };
             let trade = BookedTrade {
                 optional_terms: None,
+                link: None,
                 number,
                 trade_date: group.trade_date,
                 trade_id: TradeId::from_parts(&group.id_prefix, row.id_suffix)

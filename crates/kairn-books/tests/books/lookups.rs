@@ -35,7 +35,8 @@ fn trade_that_settles_after_a_long_wait_is_found_for_a_retention_window() {
     run_batch_after_days(&mut network, 1);
     let trade = read_books(&network, BUYER).find_pending_by_key(TODAY, keys[1]).unwrap().trade;
     network.deposit(BUYER, AssetId::CASH, 1000);
-    let late = LateTrade { trade, final_batch: BatchId(3), is_cancelled: false };
+    let late =
+        LateTrade { trade, final_batch: BatchId(3), state: kairn_books::FinalState::Settled };
     for (day_count, expected) in [(9, &[late][..]), (14, &[late]), (15, &[])] {
         run_batch_after_days(&mut network, day_count);
         for books in [read_books(&network, BUYER), restart_books(&network)] {
@@ -63,31 +64,30 @@ fn pending_trade_keeps_the_version_of_the_first_own_row() {
     }
 }
 
-/// The ledger accepts no optional terms yet, so the test adds them to a notice.
 #[test]
-fn optional_terms_stay_with_their_trade_in_the_backlog() {
+fn optional_terms_that_a_replica_adds_to_a_notice_fail_the_statement() {
     let mut network = create_network();
-    let (side, instrument) = (Side::Sell, AssetId(1));
-    // Most trades settle, so the backlog copies the others' rows.
-    let numbers = [1, 1, 1, 500, 500].map(|amount| {
-        let terms = TradeTerms { side, counterparty: BUYER, instrument, quantity: 1, amount };
-        network.submit_trade(SELLER, terms).unwrap()
-    });
+    let terms = TradeTerms {
+        side: Side::Sell,
+        counterparty: BUYER,
+        instrument: AssetId(1),
+        quantity: 1,
+        amount: 1,
+    };
+    network.submit_trade(SELLER, terms).unwrap();
     run_batch(&mut network);
-    let expected = OptionalTerms { settlement_date: Some(TradeDate(0)), ..Default::default() };
-    for (_, event) in &mut network.streams[BUYER.to_index()] {
-        if let Event::CounterpartySubmitted(notice) = event
-            && notice.number == numbers[3]
-        {
-            notice.optional_terms = expected;
+    let (mut books, mut frames) = (kairn_books::Books::new(&network.genesis, BUYER), Vec::new());
+    for (log_index, mut event) in network.streams[BUYER.to_index()].clone() {
+        if let Event::CounterpartySubmitted(notice) = &mut event {
+            notice.optional_terms = OptionalTerms { allows_partial: true, ..Default::default() };
         }
+        kairn_protocol::encode_into(
+            &kairn_protocol::EventFrame { log_index, event: &kairn_protocol::encode(&event) },
+            &mut frames,
+        );
     }
-    let books = restart_books(&network);
-    assert_eq!(
-        [3, 4].map(|it| books.find_pending(numbers[it]).unwrap().trade.optional_terms),
-        [Some(expected), None]
-    );
-    assert_eq!(books.find_pending(numbers[3]).unwrap().trade.trade_id.as_str(), "TRADE-4");
+    let result = books.apply_page(&frames, u64::MAX, None, &mut Default::default());
+    assert_eq!(result, Err(kairn_books::BooksError::TradesMismatch(BatchId(1))));
 }
 
 /// A restart reads the call that lists the trade, when the checkpoint no longer has that trade.

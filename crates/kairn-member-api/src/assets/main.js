@@ -19,7 +19,16 @@ const WAIT_REASONS = {
   counterparty_unmatched: ["awaiting their submission", "warning"],
   own_not_authorised: ["not authorised by us", "bad"],
   own_no_answer: ["our node did not answer", "bad"],
+  not_due: ["awaiting its settlement date", "neutral"],
+  network_closed: ["awaiting the opening", "neutral"],
+  awaits_predecessor: ["awaiting its predecessor", "neutral"],
+  split: ["replaced by two children", "neutral"],
   next_batch: ["awaiting the next batch", "active"],
+};
+const FAULTS = {
+  own: ["we", "bad"],
+  counterparty: ["they", "warning"],
+  both: ["both", "bad"],
 };
 const ROLES = {
   active: ["active", "good"],
@@ -52,6 +61,7 @@ function showSummary(status, holdings, projection) {
     "identity",
     `Member ${bic}`,
     createBadge(roleText, roleTone === "good" && isOutage ? "neutral" : roleTone),
+    createBadge(`${status.business_date}${status.network_state === "closed" ? ", closed" : ""}`, "neutral"),
     createNote(`Network ${format.formatDigest(status.network_id)}`),
   );
   const [cash, projectedCash] = [holdings.find(({ asset }) => asset === currency), projection?.assets[0]];
@@ -76,6 +86,7 @@ function createAmountColumn(heading, field, currency, tone) {
 
 function describeClose(closeTimeMs, networkState) {
   if (networkState === "paused") return ", and closes once settlement resumes";
+  if (networkState === "closed") return ", which settle from the next opening";
   if (!closeTimeMs) return "";
   return `, and ${closeTimeMs < Date.now() ? "was" : "is"} due at ${format.formatSince(closeTimeMs)}`;
 }
@@ -111,6 +122,21 @@ function showProjection(projection, { currency, network_state }) {
   showTable("limits", limitColumns, rows, "No limit applies.");
 }
 
+/** The section is hidden while no trade waits for its settlement date. */
+function showDates(dates, { currency }) {
+  const rows = dates.flatMap(({ assets, ...date }) => assets.map((asset, index) => ({ ...asset, date: index ? null : date })));
+  const columns = [
+    ["Date", ({ date }) => date?.settlement_date ?? ""],
+    ["Trades", ({ date }) => (date ? format.formatInteger(date.trade_count) : ""), "number"],
+    ["Withheld", ({ date }) => (date ? format.formatInteger(date.withheld_count) : ""), "number"],
+    ["Asset", ({ asset }) => asset, "code"],
+    createAmountColumn("Net", "net", currency),
+    createAmountColumn("Shortfall", "shortfall", currency, "warning"),
+  ];
+  document.getElementById("dates").parentElement.hidden = rows.length === 0;
+  setContent("dates", createTable(columns, rows));
+}
+
 function showCalls(calls, { currency }) {
   const formatCash = (amount) => format.formatCash(amount, currency);
   const isDelivery = ({ asset, net }) => asset !== currency && net.startsWith("-");
@@ -138,7 +164,7 @@ function showBalances(holdings, { currency }) {
 
 function describeReason({ wait_reason, ...flags }) {
   const reason = createBadge(...(WAIT_REASONS[wait_reason] ?? [wait_reason, "neutral"]));
-  if (wait_reason === "cancelling") return reason;
+  if (["cancelling", "split"].includes(wait_reason)) return reason;
   return createElement(
     "div",
     {},
@@ -146,6 +172,11 @@ function describeReason({ wait_reason, ...flags }) {
     flags.is_cancel_requested ? createBadge("we asked to cancel", "neutral") : "",
     flags.is_cancel_requested_by_counterparty ? createBadge("they ask to cancel", "warning") : "",
   );
+}
+
+function describeOptionalTerms({ settlement_date, kind, after, allows_partial }) {
+  const terms = [settlement_date && `settles ${settlement_date}`, kind, after && `after ${after}`, allows_partial && "partial"];
+  return terms.filter(Boolean).join(", ");
 }
 
 /** Returns the columns for rows with a `trade`. `stateColumns` follow the id. */
@@ -159,11 +190,18 @@ function createTradeColumns({ bic, currency }, ...stateColumns) {
     ["ISIN", ({ trade }) => trade.isin, "code"],
     ["Quantity", ({ trade }) => format.formatInteger(trade.quantity), "number"],
     ["Amount", ({ trade }) => format.formatCash(trade.amount, currency), "number"],
+    ["Terms", ({ trade }) => describeOptionalTerms(trade)],
   ];
 }
 
 function showPending(page, status) {
-  const columns = createTradeColumns(status, ["Reason", describeReason], ["Batch", ({ trade }) => trade.batch_id]);
+  const columns = createTradeColumns(
+    status,
+    ["Reason", describeReason],
+    ["Age (days)", ({ age_days }) => age_days ?? "", "number"],
+    ["At fault", ({ at_fault }) => (at_fault && at_fault !== "none" ? createBadge(...FAULTS[at_fault]) : "")],
+    ["Batch", ({ trade }) => trade.batch_id],
+  );
   showTable("pending", columns, page.trades, "No trade is pending.", page.total_count);
 }
 
@@ -216,6 +254,7 @@ async function showBooks() {
   const [status, { holdings }, calls, page, agreements, projection] = responses;
   showSummary(status, holdings, projection);
   showProjection(projection, status);
+  showDates(projection?.dates ?? [], status);
   showCalls(calls, status);
   showBalances(holdings, status);
   showPending(page, status);

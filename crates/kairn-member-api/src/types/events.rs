@@ -1,5 +1,6 @@
 //! The JSON form of the event stream.
 
+use kairn_protocol::SplitChild;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -9,6 +10,30 @@ use super::{AssetTotal, I128, InstructionKind, MovementView, PositionView, Trade
 pub struct RolledTrades {
     pub reason: String,
     pub trade_numbers: Vec<U64>,
+}
+
+/// One of the two trades that replace a split one. Its other terms are the parent's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChildView {
+    /// The submitted id, `·` and `part`. An event omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trade_id: Option<String>,
+    pub trade_number: U64,
+    pub part: u16,
+    pub quantity: U64,
+    pub amount: U64,
+}
+
+impl From<SplitChild> for ChildView {
+    fn from(SplitChild { number, part, quantity, amount }: SplitChild) -> Self {
+        Self {
+            trade_id: None,
+            trade_number: U64(number.0),
+            part,
+            quantity: U64(quantity),
+            amount: U64(amount),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,6 +74,15 @@ pub enum EventView {
     ConflictHeld {
         trade_number: U64,
     },
+    /// Two trades of the collecting batch have replaced this one. A later `settled` lists it in `cancelled`.
+    TradeSplit {
+        trade_number: U64,
+        children: Vec<ChildView>,
+    },
+    /// The trade that its `after` names was cancelled. A later `settled` lists this one in `cancelled` too.
+    CancelledWithPredecessor {
+        trade_number: U64,
+    },
     PauseChanged {
         is_paused: bool,
     },
@@ -74,6 +108,15 @@ pub enum EventView {
     /// unless `rolled` lists them.
     Settled {
         batch_id: u64,
+        /// The date of the daily statement that has the batch.
+        #[serde(default)]
+        business_date: String,
+        /// Whether the batch completes that statement.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_last_of_day: bool,
+        /// Whether the network was closed, so that no trade could settle.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_closed: bool,
         settlement_digest: String,
         transfers: Vec<MovementView>,
         retried: Vec<U64>,

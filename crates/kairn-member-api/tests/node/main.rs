@@ -2,6 +2,7 @@
 
 mod api;
 mod backlog_api;
+mod business_day;
 mod cached_names;
 mod complete_statements;
 mod concurrent_projections;
@@ -20,6 +21,7 @@ mod process_fixture;
 mod proxy;
 mod recovery;
 mod request_order;
+mod splits;
 mod standby;
 mod statements;
 mod trust;

@@ -7,7 +7,7 @@ use kairn_protocol::{BatchId, Position, TradeDate};
 use super::get_day_directory;
 use crate::{
     MemberError,
-    books::{CarriedRecord, DayOpening, StatementDetail, StatementRecord, add_positions},
+    books::{CarriedRecord, DayOpening, StatementRecord, add_positions},
     disk::{Disk, ValueFile},
 };
 
@@ -122,10 +122,7 @@ impl Disk {
         let Some(StatementRecord { detail, .. }) = self.read_statement(date, batch_id)? else {
             return Ok(None);
         };
-        let waiting_count = match detail {
-            StatementDetail::Waiting { trade_count, .. } => trade_count,
-            _ => 0,
-        };
+        let waiting_count = detail.get_waiting_count();
         let CarriedRecord { mut base, positions: mut net } =
             detail.get_carried_record().cloned().unwrap_or_default();
         while let Some(batch_id) = base {

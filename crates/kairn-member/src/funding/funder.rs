@@ -77,7 +77,7 @@ impl Funder {
                 (it.call_digest, it.switch_sequence, it.epoch)
                     == (state.call_digest, switch_sequence, epoch)
             });
-            let is_due = state.is_open && batch_id <= last_called_batch;
+            let is_due = state.is_open && !state.is_network_closed && batch_id <= last_called_batch;
             if !is_due || state.authorised_cash.is_some() || is_answered {
                 continue;
             }

@@ -11,11 +11,15 @@ use serde::{Deserialize, Serialize};
 pub struct FundingPolicy {
     /// The cash cap of each batch authorisation. `None` answers no call.
     pub batch_cash_limit: Option<u64>,
-    /// The most that the authorisations of one UTC day may let the network debit, net per batch.
+    /// The most that the authorisations of one business date may let the network debit, net per batch.
     pub daily_cash_limit: Option<u64>,
     /// Whether every trade of a counterparty waits until the back office has submitted it too. The node
     /// then changes each trusted agreement to a matched one.
     pub requires_own_record: bool,
+    /// Whether the node splits off the deliverable part of a sale that has `allows_partial`, and lacked securities.
+    /// It is off by default, because the back office then has to book the children.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub splits_deliverable: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,7 +76,7 @@ mod tests {
         ];
         for (batch_cash_limit, daily_cash_limit, gross_cash, committed_cash, expected) in cases {
             let policy =
-                FundingPolicy { batch_cash_limit, daily_cash_limit, requires_own_record: false };
+                FundingPolicy { batch_cash_limit, daily_cash_limit, ..FundingPolicy::default() };
             let decision = policy.decide_funding(gross_cash, committed_cash);
             assert_eq!(decision.map(|decision| decision.cash_cap), expected, "{policy:?}");
         }

@@ -30,8 +30,9 @@ pub(crate) async fn compare_rows_with_books(context: &Context) -> Result<(), Mem
 }
 
 fn convert_trade(booked: BookedTrade) -> KnownTrade {
-    let BookedTrade { number, trade_date, trade_id, terms, optional_terms, is_own_submission } =
-        booked;
+    let BookedTrade {
+        number, trade_date, trade_id, terms, optional_terms, is_own_submission, ..
+    } = booked;
     let mut known = KnownTrade::new(number, NewTrade { trade_date, trade_id, terms });
     known.optional_terms = optional_terms.map(Box::new);
     known.is_own_submission = is_own_submission;
@@ -39,8 +40,9 @@ fn convert_trade(booked: BookedTrade) -> KnownTrade {
 }
 
 fn find_pending_trade(books: &Books, (date, key): (TradeDate, TradeKey)) -> Option<KnownTrade> {
-    let pending = books.find_pending_by_key(date, key)?;
-    let mut known = convert_trade(pending.trade);
+    // A child stands for its root, which may have left the books.
+    let pending = books.iter_family(date, key).min_by_key(|it| it.trade.number)?;
+    let mut known = convert_trade(books.find_root(pending.trade.number)?);
     known.awaits_match = books.awaits_own_record(&pending);
     Some(known)
 }
@@ -75,16 +77,21 @@ fn decide_expired_row(
 ) -> (TradeAck, Option<(TradeReference, TradeInstruction)>) {
     let NewTrade { trade_date, trade_id, .. } = expired.row.trade;
     let pending = find_pending_trade(books, (trade_date, trade_id.compute_key()));
-    let is_pending = pending.is_some();
     let find_final_trade = || {
         let mut trades = books.list_late_trades(trade_id.compute_key()).into_iter();
-        Some(convert_trade(trades.find(|it| it.trade.trade_date == trade_date)?.trade))
+        Some(convert_trade(
+            trades.find(|it| it.trade.trade_date == trade_date && it.trade.link.is_none())?.trade,
+        ))
     };
     let find_missing_item = |number, instruction| {
-        let mut record = books.get_instruction_record(number);
-        record.apply_instruction(instruction, expired.version);
-        (is_pending && record != books.get_instruction_record(number))
-            .then_some((TradeReference::Number(number), instruction))
+        let mut family = books.iter_family(trade_date, trade_id.compute_key());
+        let is_missing = family.any(|pending| {
+            let mut record = books.get_instruction_record(pending.trade.number);
+            record.apply_instruction(instruction, expired.version);
+            !books.is_split(pending.trade.number)
+                && record != books.get_instruction_record(pending.trade.number)
+        });
+        is_missing.then_some((TradeReference::Number(number), instruction))
     };
     match pending.or_else(find_final_trade).filter(|known| known.number < expired.end_number) {
         Some(known) if !known.has_terms_of(&expired.row) => {

@@ -1,6 +1,11 @@
 //! Finds statements and trades in the archive by batch.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use kairn_protocol::{BatchId, CertifiedStatement, MemberId, Statement, TradeDate, TradeNumber};
 
@@ -104,8 +109,7 @@ impl ArchiveReader {
         };
         Ok(match self.read_neighbour(next_date, BatchId(first_batch.0 - 1))? {
             Some(previous) => {
-                let close_time_ms = previous.certificate.result.close_time_ms;
-                !(date..next_date).contains(&TradeDate::from_time_ms(close_time_ms))
+                !(date..next_date).contains(&previous.certificate.result.get_business_date())
             }
             // Only the member's first batch starts from an empty account.
             None => (self.disk.read_opening(next_date, first_batch)?)
@@ -189,8 +193,13 @@ impl ArchiveReader {
             for group in ended.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id()) {
                 let rows =
                     self.read_trades(group[0].0.batch_id(), batch_id)?.and_then(|it| it.trades);
+                // The children are in the parent's batch, or in the one that ends it.
+                let parents = BTreeSet::from_iter(
+                    rows.iter().chain(&record.trades).flat_map(|it| it.iter_parents()),
+                );
                 trades.extend(group.iter().filter_map(|(number, status)| {
-                    Some((rows.as_ref()?.find_trade(*number)?, *status, batch_id))
+                    let status = if parents.contains(number) { TradeState::Split } else { *status };
+                    Some((rows.as_ref()?.find_trade(*number)?, status, batch_id))
                 }));
             }
             remaining_count -= ended.len();

@@ -13,12 +13,12 @@ use super::{
     ArchiveReader, ReadError,
     balances::{BalanceReplay, describe_gap, describe_movements},
     directory::ProofDirectory,
-    proof::{ProofBatch, ProofGap, ProofHeader, encode_trades, is_whole_date},
+    proof::{ProofBatch, ProofGap, ProofHeader, encode_trades, is_date_start, is_whole_date},
     trades::{TradeReplay, collect_rolled},
 };
 use crate::{
     Checkpoint,
-    books::{Amounts, Backlog, StatementRecord, chain_movements},
+    books::{Amounts, Backlog, StatementDetail, StatementRecord, chain_movements},
     statement::views::{FinalTradeLine, MovementView},
 };
 
@@ -30,8 +30,10 @@ pub struct Day {
     pub(super) batches: RangeInclusive<u64>,
     /// Whether the last series has no later batch, so that the pending trades are listed.
     pub(super) is_series_end: bool,
-    /// The [`ProofBatch::Next`] of a statement that has every batch of a date that has ended.
-    pub(super) end_proof: Option<ProofBatch>,
+    /// Whether the statement has every batch of a date that has ended.
+    pub(super) is_complete: bool,
+    /// The [`ProofBatch::Next`] of a complete statement, unless its last certificate ends the day.
+    end_proof: Option<ProofBatch>,
     pub(super) header: ProofHeader,
     pub(super) balances: BalanceReplay,
     /// There are several only if the schedule or the clocks left the date and returned to it.
@@ -162,7 +164,7 @@ impl Day {
         }
         let (mut all_series, mut start) = (Vec::<Series>::new(), None);
         let (mut balances, mut context) = (BalanceReplay::new(Amounts::default()), None);
-        let mut is_series_end = false;
+        let (mut is_series_end, mut is_day_end) = (false, false);
         for run in &runs {
             let last_settled = checkpoint.settled_batch.0.min(*run.end());
             let batches = *run.start().max(requested.start())..=last_settled.min(*requested.end());
@@ -186,14 +188,19 @@ impl Day {
             for batch_id in series.batches.clone() {
                 let (record, statement) = read_stored_batch(&mut reader, batch_id)?;
                 balances.apply_batch(&record.movements, &statement)?;
-                context = record.certified.certificate.result.context;
+                let result = &record.certified.certificate.result;
+                (context, is_day_end) =
+                    (result.context, result.business_day.is_some_and(|day| day.is_last));
             }
             all_series.push(series);
         }
         let (signer_changes, previous) = start.ok_or(ReadError::NoBatches(date))?;
         // A later batch alone does not end a date: the replicas' clocks may be wrong, and return to it.
         let (first_batch, last_batch) = (*runs[0].start(), *runs[runs.len() - 1].end());
-        let is_complete = date < checkpoint.date.min(today)
+        // The calendar's dates never go back.
+        let today = checkpoint.get_business_day().map_or(today, |day| day.date);
+        let is_complete = !is_day_end
+            && date < checkpoint.date.min(today)
             && requested.contains(&first_batch)
             && requested.contains(&last_batch);
         let next = is_complete.then(|| reader.read_neighbour(date, BatchId(last_batch + 1)));
@@ -201,6 +208,8 @@ impl Day {
         let end_proof = next
             .filter(|next| is_whole_date(date, previous.as_ref(), next))
             .map(|next| ProofBatch::Next(Box::new(next)));
+        let is_complete =
+            end_proof.is_some() || (is_day_end && is_date_start(date, previous.as_ref()));
         let header = ProofHeader {
             member: checkpoint.member,
             signer_changes,
@@ -213,6 +222,7 @@ impl Day {
             network_id: checkpoint.signers.network_id,
             date,
             is_series_end,
+            is_complete,
             end_proof,
             batches: *all_series[0].batches.start()
                 ..=*all_series[all_series.len() - 1].batches.end(),
@@ -256,6 +266,7 @@ impl Day {
                     let write_line = |line| write(line).map_err(ReadError::Output);
                     replay.apply_batch(header, statement, (trades, *has_all_trades), write_line)?
                 }
+                (ProofBatch::Fails(fails), _) => replay.fails = fails.list_trades(),
                 (ProofBatch::Next(_) | ProofBatch::Reasons(_), _) => {}
                 _ => replay.skip_gap(),
             }
@@ -297,6 +308,9 @@ impl Day {
                 }
                 let batch = ProofBatch::Listed { certified, movements, trades, has_all_trades };
                 visit(&self.header, &batch, Some(&statement))?;
+                if let StatementDetail::DayEnd(fails, _) = detail {
+                    visit(&self.header, &ProofBatch::Fails(fails), None)?;
+                }
             }
         }
         self.end_proof.iter().try_for_each(|batch| visit(&self.header, batch, None))

@@ -8,11 +8,12 @@ use std::{
 use serde::Serialize;
 
 use super::{Day, NameSource, ReadError};
-use crate::statement::views::{BalanceLine, PendingLine, TradeKindView, TradeView};
+use crate::statement::views::{BalanceLine, FaultView, PendingLine, TradeKindView, TradeView};
 
 const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
                       trade_id,trade_date,side,quantity,amount,roll_reason,\
-                      settlement_date,kind,after,after_trade_date,allows_partial\n";
+                      settlement_date,kind,after,after_trade_date,allows_partial,\
+                      age_days,at_fault,wait_reason\n";
 
 /// Amounts are unsigned and split into `debit` and `credit`, so that no field starts with a minus.
 #[derive(Default, Serialize)]
@@ -35,6 +36,9 @@ struct Row<'a> {
     after: Option<Cow<'a, str>>,
     after_trade_date: Option<&'a str>,
     allows_partial: Option<bool>,
+    age_days: Option<u16>,
+    at_fault: Option<FaultView>,
+    wait_reason: Option<&'a str>,
 }
 
 /// A counterparty chooses trade ids. An apostrophe keeps a spreadsheet from evaluating one, and is
@@ -91,7 +95,7 @@ impl Day {
                     ..Row::default()
                 })
             };
-        if self.end_proof.is_none() {
+        if !self.is_complete {
             write_row(Row {
                 record: "incomplete".into(),
                 batch_id: *self.batches.end(),
@@ -129,8 +133,11 @@ impl Day {
             })?;
         }
         for line in replay.iter_pending(&self.header).take_while(|_| self.is_series_end) {
-            let PendingLine { trade, roll_reason } = &line?;
+            let PendingLine { trade, roll_reason, age_days, at_fault, wait_reason } = &line?;
             write_row(Row {
+                age_days: *age_days,
+                at_fault: *at_fault,
+                wait_reason: wait_reason.as_deref(),
                 roll_reason,
                 ..Row::from_trade("pending".into(), trade.batch_id, trade, &bic)
             })?;

@@ -61,7 +61,7 @@ impl Day {
             ("date", json!(self.date.to_string())),
             ("first_batch", json!(self.batches.start())),
             ("last_batch", json!(self.batches.end())),
-            ("is_complete", json!(self.end_proof.is_some())),
+            ("is_complete", json!(self.is_complete)),
             ("counterparties", json!(self.balances.describe_counterparties(directory))),
         ] {
             write!(output, ",\"{name}\":{value}")?;

@@ -66,7 +66,7 @@ pub(super) fn replay_proof<'a>(
         assets.set_name(line.asset_id as usize, &line.asset);
         opening.set(AssetId(line.asset_id), line.opening.0);
     }
-    let pending = pending_lines.iter().map(|PendingLine { trade, roll_reason }| {
+    let pending = pending_lines.iter().map(|PendingLine { trade, roll_reason, .. }| {
         let (side, counterparty) = if trade.buyer == daily.bic {
             (Side::Buy, &trade.seller)
         } else {
@@ -84,6 +84,7 @@ pub(super) fn replay_proof<'a>(
                 amount: trade.amount.0,
             },
             optional_terms: None,
+            link: None,
             is_own_submission: false,
         };
         let reason =

@@ -6,6 +6,7 @@
 mod archive_reader;
 mod balances;
 mod build;
+mod children;
 mod csv;
 mod directory;
 mod document;
@@ -62,7 +63,7 @@ pub fn describe_trade(
     let trade = booked.terms.to_trade(member, booked.number);
     let optional = booked.optional_terms.unwrap_or_default();
     TradeView {
-        trade_id: booked.trade_id.as_str().to_owned(),
+        trade_id: booked.format_id(),
         trade_date: booked.trade_date.to_string(),
         trade_number: U64(trade.number.0),
         batch_id: trade.number.batch_id().0,
@@ -79,5 +80,6 @@ pub fn describe_trade(
         after: optional.after.map(|(_, trade_id)| trade_id.to_string()),
         after_trade_date: optional.after.map(|(date, _)| date.to_string()),
         allows_partial: optional.allows_partial,
+        parent_number: booked.link.map(|link| U64(link.parent.0)),
     }
 }

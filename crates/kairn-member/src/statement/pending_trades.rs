@@ -118,6 +118,12 @@ impl PendingTrades {
         Ok(())
     }
 
+    /// Returns a pending trade if the proof has its terms.
+    pub fn find_trade(&self, number: TradeNumber) -> Option<BookedTrade> {
+        let table = self.0.get(&number.batch_id())?;
+        read_trade(&table.bytes, table.rows[table.find_pending(number)?].offset)
+    }
+
     /// Records that a pending trade rolled again for `reason`, or ended if that is `None`. Returns the
     /// trade if the proof has its terms.
     pub fn set_outcome(

@@ -1,5 +1,7 @@
 //! The proof of a statement: a header, and one item per batch.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kairn_protocol::{
     Certificate, CertifiedStatement, DecodeError, MemberId, OptionalTerms, RollReason,
@@ -10,12 +12,14 @@ use serde::{Deserialize, Serialize};
 use super::directory::ProofDirectory;
 use crate::{
     BookedTrade, Movement,
-    books::{Amounts, RefinedReasons},
+    books::{Amounts, DayFails, RefinedReasons},
 };
 
 pub(super) const FORMAT_VERSION: u32 = 2;
 /// Precedes the optional terms of the next trade. No trade has the number 0, which has this encoding.
 const OPTIONAL_TERMS_MARKER: u8 = 0;
+/// Precedes the link of the next trade, before its optional terms.
+const CHILD_MARKER: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProofHeader {
@@ -52,6 +56,8 @@ pub(super) enum ProofBatch {
     Next(Box<Certificate>),
     /// Precedes a `Listed` batch of rules 6. The certificate says that the member lacked cover, and this says why.
     Reasons(RefinedReasons),
+    /// Follows a business day's last batch. No certificate covers it.
+    Fails(Arc<DayFails>),
 }
 
 /// Skips batches that closed on other dates.
@@ -70,6 +76,9 @@ pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes 
     const TYPICAL_TRADE_BYTES: usize = 64;
     let mut bytes = Vec::with_capacity(trades.size_hint().0 * TYPICAL_TRADE_BYTES);
     for trade in trades {
+        if let Some(link) = trade.link {
+            encode_into(&(CHILD_MARKER, link), &mut bytes);
+        }
         if let Some(terms) = trade.optional_terms {
             encode_into(&(OPTIONAL_TERMS_MARKER, Terminated(terms)), &mut bytes);
         }
@@ -80,14 +89,27 @@ pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes 
 
 /// Decodes the first of the trades of [`encode_trades`], and advances `bytes` past it.
 pub(super) fn decode_trade(bytes: &mut &[u8]) -> Result<BookedTrade, DecodeError> {
-    let mut optional_terms = None;
+    let (mut link, mut optional_terms) = (None, None);
+    if let Some(remainder) = bytes.strip_prefix(&[CHILD_MARKER]) {
+        *bytes = remainder;
+        link = Some(decode_next(bytes)?);
+    }
     if let Some(remainder) = bytes.strip_prefix(&[OPTIONAL_TERMS_MARKER]) {
         *bytes = remainder;
         let Terminated::<OptionalTerms>(terms) = decode_next(bytes)?;
         optional_terms = Some(terms).filter(|terms| !terms.is_empty());
     }
     let (number, trade_date, trade_id, terms) = decode_next(bytes)?;
-    Ok(BookedTrade { optional_terms, ..BookedTrade::new(number, (trade_date, trade_id), terms) })
+    Ok(BookedTrade {
+        optional_terms,
+        link,
+        ..BookedTrade::new(number, (trade_date, trade_id), terms)
+    })
+}
+
+/// Returns whether the batch after `previous` is the first of a series of `date`.
+pub(super) fn is_date_start(date: TradeDate, previous: Option<&CertifiedStatement>) -> bool {
+    previous.is_none_or(|it| it.certificate.result.get_business_date() != date)
 }
 
 /// Returns whether the batches between `previous` and `next` are a whole series of `date`, after which
@@ -97,6 +119,5 @@ pub(super) fn is_whole_date(
     previous: Option<&CertifiedStatement>,
     next: &Certificate,
 ) -> bool {
-    let get_date = |it: &Certificate| TradeDate::from_time_ms(it.result.close_time_ms);
-    previous.is_none_or(|it| get_date(&it.certificate) != date) && get_date(next) > date
+    is_date_start(date, previous) && next.result.get_business_date() > date
 }

@@ -18,7 +18,8 @@ pub struct VerificationReport {
     pub last_batch: u64,
     /// The settlement digest of `last_batch`.
     pub settlement_digest: Digest,
-    /// Whether the batch before the statement is of another date, and the one after it of a later date.
+    /// Whether the batch before the statement is of another date, and its last batch ends the business day or
+    /// precedes one of a later date.
     pub is_complete: bool,
     /// The first and the last of each omitted run of batches. Only those two are proven to be of other dates.
     pub gaps: Vec<[u64; 2]>,
@@ -33,6 +34,10 @@ pub struct VerificationReport {
     pub pending_count: Option<usize>,
     /// Whether the ids, dates and terms of all trades are certified, and that no final one is left out.
     pub are_trades_certified: bool,
+    /// The children of splits before the statement. Only their numbers, quantities and amounts are certified.
+    pub uncertified_child_count: usize,
+    /// The pending trades that the node lists as fails of the cut-off.
+    pub fail_count: usize,
     pub certified_balance_count: usize,
     /// The assets without a transfer in these batches. No certificate here states their balances.
     pub uncertified_assets: Vec<String>,
@@ -76,6 +81,20 @@ impl fmt::Display for VerificationReport {
                 formatter,
                 "- ANY BIC OR ISIN, because these batches precede rules 4. Only member_id and \
                  asset_id are certified: compare the names with `kairn directory`."
+            )?;
+        }
+        if self.uncertified_child_count > 0 {
+            writeln!(
+                formatter,
+                "- THE IDS, PARTIES AND ISINS OF {} CHILDREN of earlier splits. The statement of the split's date certifies those.",
+                self.uncertified_child_count
+            )?;
+        }
+        if self.fail_count > 0 {
+            writeln!(
+                formatter,
+                "- The age_days, at_fault and wait_reason of {} fails.",
+                self.fail_count
             )?;
         }
         if self.pending_count.is_none() {

@@ -4,13 +4,17 @@ use bytes::Bytes;
 use kairn_protocol::{BacklogSummary, BlockHasher, RollReason, Statement, TradeNumber};
 
 use super::{
+    children::ChildReplay,
     describe_trade,
     pending_trades::{EncodedTrades, PendingTrades},
     proof::ProofHeader,
 };
 use crate::{
     BooksError,
-    statement::views::{FinalTradeLine, PendingLine, TradeState, describe_roll_reason},
+    books::Fail,
+    statement::views::{
+        FinalTradeLine, PendingLine, TradeState, describe_roll_reason, describe_wait_reason,
+    },
 };
 
 /// Returns the trades that `statement` rolls, with their reasons, in ascending order.
@@ -41,6 +45,11 @@ pub(super) fn list_final_trades(
 #[derive(Default)]
 pub(super) struct TradeReplay {
     pending: PendingTrades,
+    children: ChildReplay,
+    /// The listed final trades that descend from a trade whose terms the proof lacks.
+    final_orphan_count: usize,
+    /// Those of the day's cut-off, in ascending order.
+    pub fails: Vec<(TradeNumber, Fail)>,
     pub has_unlisted_trades: bool,
     /// The batches whose statements have no digest of their trades.
     pub uncertified_batch_count: usize,
@@ -51,9 +60,14 @@ impl TradeReplay {
         &mut self,
         statement: Option<&Statement>,
         trades: &Bytes,
+        is_earlier_batch: bool,
     ) -> Result<EncodedTrades, BooksError> {
         let mut hasher = BlockHasher::default();
-        let trades = EncodedTrades::new(trades, |trade| trade.add_to_hasher(&mut hasher))?;
+        let trades =
+            EncodedTrades::new(trades, |trade| self.children.hash_trade(trade, &mut hasher))?;
+        let find_trade =
+            |number| trades.find_trade(number).or_else(|| self.pending.find_trade(number));
+        self.children.check_children(is_earlier_batch, find_trade)?;
         if let Some(Statement { extension, batch_id, .. }) = statement
             && let Some(digest) = &extension.trades_digest
         {
@@ -78,7 +92,7 @@ impl TradeReplay {
         trades: &Bytes,
         pending: &[(TradeNumber, RollReason)],
     ) -> Result<(), BooksError> {
-        let trades = self.open_trades(statement, trades)?;
+        let trades = self.open_trades(statement, trades, true)?;
         if let Some(rolled) = statement.map(collect_rolled)
             && let Some((number, _)) = pending.iter().find(|it| !is_listed(&rolled, it.0))
         {
@@ -95,7 +109,8 @@ impl TradeReplay {
         (trades, has_all_trades): (&Bytes, bool),
         mut write: impl FnMut(FinalTradeLine) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (trades, batch_id) = (self.open_trades(Some(statement), trades)?, statement.batch_id);
+        let (trades, batch_id) =
+            (self.open_trades(Some(statement), trades, false)?, statement.batch_id);
         self.has_unlisted_trades |= !has_all_trades && statement.extension.trades_digest.is_none();
         for (number, status) in list_final_trades(statement, trades.iter_numbers()) {
             let trade = match number.batch_id() == batch_id {
@@ -103,6 +118,9 @@ impl TradeReplay {
                 false => self.pending.set_outcome(number, None)?,
             };
             self.has_unlisted_trades |= trade.is_none();
+            self.final_orphan_count += usize::from(self.children.orphans.contains(&number));
+            let is_split = status == TradeState::Cancelled && self.children.take_parent(number);
+            let status = if is_split { TradeState::Split } else { status };
             if let Some(trade) = trade {
                 let trade = describe_trade(&header.directory, header.member, &trade);
                 write(FinalTradeLine { trade, status, final_batch: batch_id.0 })?;
@@ -115,6 +133,13 @@ impl TradeReplay {
             self.pending.set_outcome(*number, Some(*reason))?;
         }
         Ok(self.pending.add_trades(&trades, new)?)
+    }
+
+    /// Returns the number of final and pending children whose id, parties and instrument no certificate here covers.
+    pub fn count_orphans(&self) -> usize {
+        let orphans = self.children.orphans.iter();
+        self.final_orphan_count
+            + orphans.filter(|it| self.pending.find_trade(**it).is_some()).count()
     }
 
     pub fn summarise_pending(&self) -> BacklogSummary {
@@ -131,7 +156,15 @@ impl TradeReplay {
         self.pending.iter().map(|(number, trade, reason)| {
             let trade = &trade.ok_or(BooksError::UnexpectedTrade(number))?;
             let trade = describe_trade(&header.directory, header.member, trade);
-            Ok(PendingLine { trade, roll_reason: describe_roll_reason(reason) })
+            let index = self.fails.binary_search_by_key(&number, |(number, _)| *number);
+            let fail = index.ok().map(|index| self.fails[index].1);
+            Ok(PendingLine {
+                trade,
+                roll_reason: describe_roll_reason(reason),
+                age_days: fail.map(|fail| fail.age_days),
+                at_fault: fail.map(Into::into),
+                wait_reason: fail.map(|fail| describe_wait_reason(fail.reason)),
+            })
         })
     }
 }

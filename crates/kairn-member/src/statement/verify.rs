@@ -10,7 +10,7 @@ use super::{
     NameSource, VerificationReport,
     balances::{BalanceReplay, describe_gap, describe_movements},
     document::{Document, SectionDigest},
-    proof::{ProofBatch, ProofGap, ProofHeader, is_whole_date},
+    proof::{ProofBatch, ProofGap, ProofHeader, is_date_start, is_whole_date},
     trades::TradeReplay,
 };
 use crate::{
@@ -68,8 +68,10 @@ pub(super) struct Verifier<'a> {
     start: Option<(BatchId, TradeDate)>,
     /// Whether a listed batch follows the header or the last gap.
     is_series_started: bool,
-    /// Whether a batch of a later date has ended the proof.
+    /// Whether the date's last batch, or one of a later date, has ended the proof of a whole date.
     is_complete: bool,
+    /// Whether the last item was a business day's last batch.
+    are_fails_due: bool,
     /// The first and the last batch of each gap.
     gaps: Vec<[u64; 2]>,
     /// That of the last batch, whose directory has the names of all earlier ones.
@@ -98,6 +100,7 @@ impl<'a> Verifier<'a> {
             start: None,
             is_series_started: false,
             is_complete: false,
+            are_fails_due: false,
             gaps: Vec::new(),
             context: None,
             backlog: BacklogSummary::default(),
@@ -137,7 +140,7 @@ impl<'a> Verifier<'a> {
         let start = self.start.filter(|_| self.is_series_started && first_batch <= result.batch_id);
         let (_, date) = start.ok_or(VerificationError::Mismatch("batch ids"))?;
         self.signers.verify_link(&first, self.last_link.take())?;
-        let dates = [&first.result, result].map(|it| TradeDate::from_time_ms(it.close_time_ms));
+        let dates = [&first.result, result].map(|it| it.get_business_date());
         require(!dates.contains(&date), "dates")?;
         self.signers = verify_signer_changes(self.genesis, &signer_changes)?;
         self.movements_digest = self.open_next(&previous)?.movements_digest;
@@ -158,7 +161,12 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn apply_batch(&mut self, batch: ProofBatch) -> Result<(), VerificationError> {
-        require(!self.is_complete, "batch ids")?;
+        let are_fails_due = std::mem::take(&mut self.are_fails_due);
+        require(
+            are_fails_due == matches!(batch, ProofBatch::Fails(_))
+                && (are_fails_due || !self.is_complete),
+            "batch ids",
+        )?;
         let (certified, movements, trades, has_all_trades) = match batch {
             ProofBatch::Earlier { certified, trades, pending } => {
                 let statement = certified.map(|it| self.open_earlier(&it)).transpose()?;
@@ -166,6 +174,10 @@ impl<'a> Verifier<'a> {
             }
             ProofBatch::Reasons(reasons) => {
                 self.reasons = reasons;
+                return Ok(());
+            }
+            ProofBatch::Fails(fails) => {
+                self.trades.fails = fails.list_trades();
                 return Ok(());
             }
             ProofBatch::Gap(gap) => return self.skip_gap(*gap),
@@ -176,11 +188,13 @@ impl<'a> Verifier<'a> {
         };
         let (mut statement, result) = (self.open_next(&certified)?, &certified.certificate.result);
         std::mem::take(&mut self.reasons).apply_to(&mut statement)?;
-        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let date = result.get_business_date();
         let (_, first_date) = *self.start.get_or_insert((result.batch_id, date));
         self.is_series_started = true;
         // Release 0.4.0 kept a batch that closed after the schedule went back under the later date.
         require(date == first_date || (date < first_date && result.context.is_none()), "dates")?;
+        self.are_fails_due = result.business_day.is_some_and(|day| day.is_last);
+        self.is_complete = self.are_fails_due && is_date_start(date, self.header.previous.as_ref());
         (self.context, self.backlog) = (result.context, statement.extension.backlog);
         self.movements_digest = chain_movements(self.movements_digest, &movements);
         require(self.movements_digest == statement.movements_digest, "deposits and withdrawals")?;
@@ -223,7 +237,7 @@ impl<'a> Verifier<'a> {
             "batch ids",
         )?;
         require(daily.date == date.to_string(), "dates")?;
-        require(daily.is_complete == self.is_complete, "batch ids")?;
+        require(daily.is_complete == self.is_complete && !self.are_fails_due, "batch ids")?;
         require(!self.is_complete || document.pending.is_some(), "pending trades")?;
         let has_all_trades = !self.trades.has_unlisted_trades;
         require(
@@ -261,6 +275,8 @@ impl<'a> Verifier<'a> {
             trade_count: self.trade_lines.line_count,
             pending_count: document.pending.as_ref().map(|pending| pending.line_count),
             are_trades_certified: self.trades.uncertified_batch_count == 0,
+            uncertified_child_count: self.trades.count_orphans(),
+            fail_count: self.trades.fails.len(),
             certified_balance_count: certified_assets.len(),
             uncertified_assets: uncertified.map(|line| line.asset).collect(),
         })

@@ -1,5 +1,6 @@
 //! The JSON form of a daily statement. The API's other bodies share its parts.
 
+use kairn_books::Fail;
 use kairn_protocol::{RollReason, TradeKind};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -28,7 +29,10 @@ define_keywords! {
     /// `payment`: the buyer pays cash, without securities.
     #[derive(Default)]
     TradeKindView { #[default] Dvp, Free, Payment }
-    TradeState { Pending, Settled, Cancelled }
+    /// `split`: two children have replaced the trade.
+    TradeState { Pending, Settled, Cancelled, Split }
+    /// The party that keeps a due trade from settling.
+    FaultView { Own, Counterparty, Both, None }
     /// `other_dates`: the net change by batches between those of this date, which closed on others.
     MovementKind { Deposit, Withdrawal, Transfer, OtherDates }
 }
@@ -85,6 +89,9 @@ pub struct TradeView {
     pub after_trade_date: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allows_partial: bool,
+    /// The trade whose split created this one. A child's id is the submitted id, `·` and a number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent_number: Option<U64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -99,7 +106,7 @@ pub struct MovementView {
     pub amount: I128,
 }
 
-/// A member's account over the batches that closed on one UTC date.
+/// A member's account over the batches of one business date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DailyStatement {
@@ -153,15 +160,37 @@ pub struct CounterpartyLine {
 pub struct PendingLine {
     pub trade: TradeView,
     pub roll_reason: String,
+    /// A trade that was due at the cut-off has this and the next two fields, as in `/v1/fails`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_days: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_fault: Option<FaultView>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_reason: Option<String>,
+}
+
+impl From<Fail> for FaultView {
+    fn from(fail: Fail) -> Self {
+        match (fail.is_own_fault, fail.is_counterparty_fault) {
+            (true, true) => Self::Both,
+            (true, false) => Self::Own,
+            (false, true) => Self::Counterparty,
+            (false, false) => Self::None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FinalTradeLine {
     pub trade: TradeView,
-    /// `settled` or `cancelled`.
+    /// `settled`, `cancelled` or `split`.
     pub status: TradeState,
     pub final_batch: u64,
+}
+
+pub fn describe_wait_reason(reason: Option<RollReason>) -> String {
+    reason.map_or_else(|| "next_batch".to_owned(), describe_roll_reason)
 }
 
 pub fn describe_roll_reason(reason: RollReason) -> String {

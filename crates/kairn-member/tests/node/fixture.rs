@@ -23,6 +23,7 @@ pub const UNLIMITED_FUNDING: FundingPolicy = FundingPolicy {
     batch_cash_limit: Some(limits::MAX_AMOUNT),
     daily_cash_limit: None,
     requires_own_record: false,
+    splits_deliverable: false,
 };
 pub const OWN_RECORD_POLICY: FundingPolicy =
     FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };

@@ -41,6 +41,7 @@ async fn stopped_funding_survives_a_restart_and_resumes() {
 async fn daily_limit_holds_across_batches_and_a_restart() {
     let mut fixture = Fixture::start(2, create_parameters()).await;
     let policy = FundingPolicy {
+        splits_deliverable: false,
         batch_cash_limit: Some(30),
         daily_cash_limit: Some(70),
         requires_own_record: false,

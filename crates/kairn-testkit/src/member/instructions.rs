@@ -40,7 +40,7 @@ impl Member {
             (self.recorder.get_time_us(), RequestKey::new(key.as_bytes(), &command));
         let instruct = |node: MemberNode| async move {
             let (trade, start) = (
-                InstructedTrade { trade_date, trade_id },
+                InstructedTrade::new(trade_date, trade_id),
                 node.context().order.start_request(None),
             );
             node.instruct_trades(instruction, &[trade], Some(request_key), start).await

@@ -90,6 +90,12 @@ pub struct InputFile {
     header: Header,
     /// Those of the options.
     control_totals: Vec<ControlTotal>,
+    /// What a date in a title is compared with. The default is the UTC date.
+    pub business_date: Option<TradeDate>,
+}
+
+pub fn get_utc_date() -> TradeDate {
+    TradeDate::from_time_ms(Environment::from_system().get_time_ms())
 }
 
 impl InputFile {
@@ -104,7 +110,7 @@ impl InputFile {
             build_refusal([InputError::new(&name, Some(table.get_header_line()), cause)])
         })?;
         let control_totals = ControlTotal::from_options(args.expected_count, args.expected_total);
-        Ok(Self { name, bytes, schema, mapping, header, control_totals })
+        Ok(Self { name, bytes, schema, mapping, header, control_totals, business_date: None })
     }
 
     pub fn open_table(&self) -> Result<Table, InputError> {
@@ -117,7 +123,7 @@ impl InputFile {
 
     fn parse_titles(&self, table: &Table, currency: &str) -> anyhow::Result<Titles> {
         let Self { name: file_name, schema, mapping, .. } = self;
-        let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+        let today = self.business_date.unwrap_or_else(get_utc_date);
         let context = TitleContext { file_name, schema, mapping, currency, today };
         Titles::parse(table.get_title_rows(), &context).map_err(build_refusal)
     }

@@ -221,7 +221,7 @@ impl Titles {
                         > date.max(Some(self.today)).max(self.find_settlement_date(row)) =>
                 {
                     format!(
-                        "has a date after today ({} UTC), but the row would apply earlier",
+                        "has a date after today (business date {}), but the row would apply earlier",
                         self.today
                     )
                 }
@@ -287,7 +287,8 @@ fn list_claims(item: &Item, context: &TitleContext) -> Result<Vec<Claim>, String
         return Err(item.describe_refusal(&cause));
     }
     if let Some(word) = find_uncertain_due_date(words, *today) {
-        let cause = format!("has the date {word:.80?}, which may be after today ({today} UTC)");
+        let cause =
+            format!("has the date {word:.80?}, which may be after today (business date {today})");
         return Err(item.describe_refusal(&cause));
     }
     let Some(label) = &item.label else { return Ok(dates) };

@@ -109,10 +109,11 @@ pub async fn update_agreements(
 ) -> anyhow::Result<()> {
     let (mut agreements, mode) = (Vec::new(), args.mode);
     if let Some(path) = &args.file {
-        let file = InputFile::load(path, &AGREEMENTS, &args.file_args)?;
-        let currency = client.get_status().await?.currency;
+        let mut file = InputFile::load(path, &AGREEMENTS, &args.file_args)?;
+        let node = client.get_status().await?;
+        file.business_date = Some(super::reports::get_business_date(&node));
         let parse_row = move |row: Row| parse_agreement(row, mode);
-        agreements = file.read_records(&currency, parse_row)?.rows;
+        agreements = file.read_records(&node.currency, parse_row)?.rows;
     }
     let single = args.submitter.zip(args.limit);
     agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit, mode }));

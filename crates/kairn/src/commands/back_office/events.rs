@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kairn_member_api::{
     ApiClient, ApiClientError,
-    types::{EventPage, EventView, TradeView},
+    types::{EventPage, EventView, TradeKindView, TradeView},
 };
 use tokio::time::{Instant, sleep};
 
+use super::reports::describe_terms;
 use crate::output::Output;
 
 const LONG_POLL_MS: u64 = 20_000;
@@ -70,12 +71,26 @@ fn format_page(page: &EventPage) -> String {
 fn describe_event(event: &EventView) -> String {
     match event {
         EventView::TradeAccepted { trade, .. } => {
-            let TradeView { trade_id, trade_number, buyer, seller, isin, quantity, .. } = trade;
-            let TradeView { trade_date, batch_id, amount, .. } = trade;
+            let TradeView { trade_id, trade_number, trade_date, batch_id, buyer, seller, .. } =
+                trade;
+            let action = match trade.kind {
+                TradeKindView::Payment => {
+                    format!("{buyer} makes {seller} {}", describe_terms(trade))
+                }
+                _ => format!("{buyer} buys from {seller} {}", describe_terms(trade)),
+            };
             format!(
-                "accepted {trade_id} of {trade_date} as trade {trade_number} in batch {batch_id}: \
-                 {buyer} buys {quantity} {isin} from {seller} for {amount}"
+                "accepted {trade_id} of {trade_date} as trade {trade_number} in batch {batch_id}: {action}"
             )
+        }
+        EventView::TradeSplit { trade_number, children } => {
+            let children = children
+                .iter()
+                .map(|it| format!("trade {} ({} for {})", it.trade_number, it.quantity, it.amount));
+            format!("trade {trade_number} is split into {}", Vec::from_iter(children).join(" and "))
+        }
+        EventView::CancelledWithPredecessor { trade_number } => {
+            format!("trade {trade_number} is cancelled with its predecessor")
         }
         EventView::TradeRejected { trade_id, trade_date, reason } => {
             format!("rejected {trade_id} of {trade_date}: {reason}")
@@ -104,8 +119,17 @@ fn describe_event(event: &EventView) -> String {
         EventView::FundingCalled { batch_id, positions, .. } => {
             format!("funding call of batch {batch_id}: {} positions", positions.len())
         }
-        EventView::Settled { batch_id, transfers, rolled, cancelled, .. } => format!(
-            "settled batch {batch_id}: {} transfers, {} trades rolled, {} cancelled",
+        EventView::Settled {
+            batch_id,
+            transfers,
+            rolled,
+            cancelled,
+            business_date,
+            is_last_of_day,
+            ..
+        } => format!(
+            "settled batch {batch_id}{}: {} transfers, {} trades rolled, {} cancelled",
+            if *is_last_of_day { format!(", the last of {business_date}") } else { String::new() },
             transfers.len(),
             rolled.iter().map(|group| group.trade_numbers.len()).sum::<usize>(),
             cancelled.len(),

@@ -2,7 +2,7 @@
 
 use kairn_member_api::{
     ApiClient, ApiClientError,
-    types::{CommandRequest, FundingCallView, NetworkState, NodeStatus, Projection},
+    types::{CommandRequest, FundingCallView, NetworkState, NodeStatus, ProjectedDate, Projection},
 };
 use serde_json::json;
 
@@ -61,7 +61,7 @@ pub async fn show_funding(
     output.print(&json!({ "node": node, "calls": calls, "projection": projection }), || {
         let problems =
             node.problems.iter().map(|it| format_problem(it.is_outage, it.since_ms, &it.message));
-        let projection = projection.as_ref().map_or_else(
+        let projection_text = projection.as_ref().map_or_else(
             || "no projection: the books are not current".to_owned(),
             format_projection,
         );
@@ -69,8 +69,9 @@ pub async fn show_funding(
             problems.collect(),
             format_node(&node),
             format_calls(&calls, &node.currency),
-            projection,
+            projection_text,
         ];
+        parts.extend(projection.iter().flat_map(|it| &it.dates).map(format_date));
         parts.retain(|part| !part.is_empty());
         parts.join("\n")
     })
@@ -91,6 +92,7 @@ fn format_node(node: &NodeStatus) -> String {
         ("member", node.bic.clone()),
         ("role", node.role.to_string()),
         ("network", node.network_state.to_string()),
+        ("business date", node.business_date.clone()),
         ("ready", format_flag(node.is_ready)),
         ("suspended", format_flag(node.is_suspended)),
         ("funding enabled", format_flag(node.is_funding_enabled)),
@@ -171,5 +173,24 @@ fn format_projection(projection: &Projection) -> String {
         format_table(headers, rows),
         assets.len(),
         if limits.is_empty() { String::new() } else { format_table(limit_headers, limit_rows) }
+    )
+}
+
+fn format_date(date: &ProjectedDate) -> String {
+    let ProjectedDate {
+        settlement_date,
+        trade_count,
+        withheld_count,
+        assets,
+        asset_count,
+        short_count,
+    } = date;
+    let rows =
+        assets.iter().map(|it| [it.asset.clone(), it.net.to_string(), it.shortfall.to_string()]);
+    format!(
+        "settlement date {settlement_date}: {trade_count} trades, and {withheld_count} withheld\n{}{} of \
+         {asset_count} assets listed, {short_count} with a shortfall\n",
+        format_table(["asset", ">net", ">shortfall"], rows),
+        assets.len(),
     )
 }

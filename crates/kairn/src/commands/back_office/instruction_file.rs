@@ -6,11 +6,14 @@ use std::{
     path::Path,
 };
 
+use compact_str::CompactString;
 use kairn_member_api::{
     ApiClient, ApiClientError,
     types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest},
 };
-use kairn_protocol::{TradeDate, TradeId, normalize_bic, parse_bic, parse_isin, parse_trade_date};
+use kairn_protocol::{
+    TradeDate, TradeId, normalize_bic, parse_bic, parse_isin, parse_trade_date, split_child_id,
+};
 use kairn_table::{InputError, Row};
 
 use super::optional_columns::OptionalColumns;
@@ -43,7 +46,7 @@ pub struct InstructionFile {
 }
 
 struct ReferenceRow {
-    trade_id: TradeId,
+    trade_id: CompactString,
     trade_date: Option<TradeDate>,
     /// The date of the only pending or queued trade that the row can mean, if it was looked up and found.
     pending_date: Option<TradeDate>,
@@ -55,7 +58,7 @@ impl Record for ReferenceRow {
     const KEY_NAME: &str = "trade_id and trade_date";
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
-        Some((self.trade_id, self.trade_date))
+        Some((&self.trade_id, self.trade_date))
     }
 
     fn get_totals(&self) -> Totals {
@@ -79,7 +82,8 @@ pub async fn read_instruction_file(
         InstructionKind::Release => &RELEASE,
         InstructionKind::Cancel => &CANCEL,
     };
-    let (file, node) = (InputFile::load(path, schema, args)?, client.get_status().await?);
+    let (mut file, node) = (InputFile::load(path, schema, args)?, client.get_status().await?);
+    file.business_date = Some(super::reports::get_business_date(&node));
     let (trade_ids, has_undated_row) = check_skipped_rows(client, &file).await?;
     let table = file.open_table()?;
     let has_terms = TERM_COLUMNS
@@ -155,9 +159,10 @@ fn check_terms(
 fn parse_reference(
     row: Row,
     default_date: Option<TradeDate>,
-) -> Result<(TradeId, Option<TradeDate>), InputError> {
+) -> Result<(CompactString, Option<TradeDate>), InputError> {
     let invalid_id = || row.build_error("trade_id is not 1 to 52 printable ASCII characters");
-    let trade_id = TradeId::new(row.get_bytes(TRADE_ID)).ok_or_else(invalid_id)?;
+    let trade_id = CompactString::from_utf8_lossy(row.get_bytes(TRADE_ID));
+    TradeId::new(split_child_id(&trade_id).0.as_bytes()).ok_or_else(invalid_id)?;
     let trade_date = match row.get_text(TRADE_DATE)? {
         "" => default_date,
         _ => Some(row.parse_field(TRADE_DATE, parse_trade_date)?),

@@ -9,6 +9,7 @@ mod instructions;
 mod node_args;
 mod optional_columns;
 mod reports;
+mod split;
 mod standby;
 mod statement;
 mod submit;
@@ -29,6 +30,8 @@ pub enum BackOfficeCommand {
     Trade(WithNode<reports::TradeArgs>),
     /// Member: list the unsettled trades, and why they rolled
     Pending(WithNode<reports::PendingArgs>),
+    /// Member: list the due trades that did not settle, with their age and the party at fault
+    Fails(WithNode<reports::PendingArgs>),
     /// Member: show balances and standing caps
     Balances(NodeArgs),
     /// Member: print the events after a cursor, or follow them
@@ -47,6 +50,8 @@ pub enum BackOfficeCommand {
     Release(WithNode<TradeInstructionArgs>),
     /// Member: agree to cancel unsettled trades. It needs both parties, unless a trade is unmatched
     Cancel(WithNode<TradeInstructionArgs>),
+    /// Member: split a sale that has allows_partial into two trades, to deliver a part of it
+    Split(WithNode<split::SplitArgs>),
     /// Member: list or set the agreements under which others may submit trades with it
     Agreements(WithNode<agreements::AgreementsArgs>),
     /// Member: make the node replace its signing key
@@ -73,6 +78,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Submit(it) => it.run(submit::submit_trades, output),
         Trade(it) => it.run(reports::show_trade, output),
         Pending(it) => it.run(reports::list_pending, output),
+        Fails(it) => it.run(reports::list_fails, output),
         Balances(node) => node.run(reports::show_balances, output),
         Events(it) => it.run(events::list_events, output),
         Funding(it) => it.run(funding::show_funding, output),
@@ -82,6 +88,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Hold(it) => instruct(InstructionKind::Hold, it),
         Release(it) => instruct(InstructionKind::Release, it),
         Cancel(it) => instruct(InstructionKind::Cancel, it),
+        Split(it) => it.run(split::split_trade, output),
         Agreements(it) => it.run(agreements::update_agreements, output),
         RotateKey(node) => node.run(instructions::rotate_key, output),
         Promote(it) => it.run(standby::promote_node, output),

@@ -1,11 +1,12 @@
 //! What the member's node knows: trades and balances.
 
 use kairn_member_api::{
-    ApiClient,
-    types::{NodeStatus, PendingTradeView},
+    ApiClient, MAX_REQUEST_TRADES,
+    types::{FaultView, NodeStatus, PendingTradeView, TradeKindView, TradeView},
 };
 use kairn_protocol::TradeDate;
 
+use crate::input::get_utc_date;
 use crate::output::{Output, format_fields, format_optional, format_problem, format_table};
 
 /// The most trades that one request asks for.
@@ -37,12 +38,20 @@ fn describe_pending(view: &PendingTradeView) -> String {
         "counterparty_unmatched" => "awaits the counterparty's submission",
         "suspended" => "a party is suspended",
         "cancelling" => "being cancelled",
+        "split" => "replaced by two children",
+        "not_due" => &format!("due on {}", format_optional(view.trade.settlement_date.as_ref())),
+        "network_closed" => "awaits the opening",
+        "awaits_predecessor" => {
+            &format!("awaits trade {}", format_optional(view.trade.after.as_ref()))
+        }
         "next_batch" if view.roll_reason.is_some() => "awaits its next batch",
         _ if view.roll_reason.is_none() => "awaits its first batch",
         _ => &format!("last rolled: {}", format_optional(view.roll_reason.as_ref())),
     };
-    let (is_open, is_held) =
-        (view.wait_reason != "cancelling", view.wait_reason.ends_with("_hold"));
+    let (is_open, is_held) = (
+        !matches!(&*view.wait_reason, "cancelling" | "split"),
+        view.wait_reason.ends_with("_hold"),
+    );
     let flags = [
         (is_held && view.is_held && view.is_held_by_counterparty, "held by the counterparty"),
         (is_held && view.awaits_own_submission, "awaits this member's submission"),
@@ -56,6 +65,50 @@ fn describe_pending(view: &PendingTradeView) -> String {
     let mut notes = vec![reason.to_owned()];
     notes.extend(flags.iter().filter(|(is_set, _)| *is_set).map(|(_, note)| note.to_string()));
     notes.join("; ")
+}
+
+/// Returns the size of the trade, and its optional terms.
+pub fn describe_terms(trade: &TradeView) -> String {
+    let TradeView { quantity, isin, amount, .. } = trade;
+    let size = match trade.kind {
+        TradeKindView::Dvp => format!("{quantity} {isin} for {amount}"),
+        TradeKindView::Free => format!("{quantity} {isin} free of payment"),
+        TradeKindView::Payment => format!("a payment of {amount}"),
+    };
+    let after = trade.after.as_ref().zip(trade.after_trade_date.as_ref());
+    let terms = [
+        Some(size),
+        trade.settlement_date.as_ref().map(|date| format!("to settle on {date}")),
+        after.map(|(trade_id, date)| format!("after {trade_id} of {date}")),
+        trade.allows_partial.then(|| "partial settlement allowed".to_owned()),
+    ];
+    Vec::from_iter(terms.into_iter().flatten()).join(", ")
+}
+
+fn format_pending_table(trades: &[PendingTradeView]) -> String {
+    let rows = trades.iter().map(|view| {
+        let trade = &view.trade;
+        [
+            trade.trade_id.clone(),
+            trade.buyer.clone(),
+            trade.seller.clone(),
+            format_optional(Some(&trade.isin).filter(|isin| !isin.is_empty())),
+            trade.quantity.to_string(),
+            trade.amount.to_string(),
+            format_optional(view.age_days),
+            format_optional(view.at_fault.filter(|party| *party != FaultView::None)),
+            describe_pending(view),
+        ]
+    });
+    format_table(
+        ["trade", "buyer", "seller", "isin", ">quantity", ">amount", ">age", "at fault", "state"],
+        rows,
+    )
+}
+
+/// A node of an earlier release reports no date, and follows the UTC date.
+pub fn get_business_date(status: &NodeStatus) -> TradeDate {
+    status.business_date.parse().unwrap_or_else(|_| get_utc_date())
 }
 
 pub fn print_outages(status: &NodeStatus, output: Output) {
@@ -96,8 +149,17 @@ pub async fn show_trade(client: &ApiClient, args: TradeArgs, output: Output) -> 
         ("final in batch", format_optional(trade.final_batch)),
     ];
     if let Some(terms) = &trade.trade {
-        fields.push(("terms", format!("{} {} for {}", terms.quantity, terms.isin, terms.amount)));
+        fields.push(("terms", describe_terms(terms)));
     }
+    if !trade.children.is_empty() {
+        fields.push(("children", trade.children.join(", ")));
+    }
+    fields.extend(
+        trade
+            .pending
+            .as_ref()
+            .and_then(|it| Some(("age in business days", it.age_days?.to_string()))),
+    );
     fields.extend(trade.pending.as_ref().map(|pending| ("state", describe_pending(pending))));
     output.print(&trade, || format_fields(fields))
 }
@@ -117,20 +179,7 @@ pub async fn list_pending(
         list.next = page.next;
     }
     output.print(&list, || {
-        let rows = list.trades.iter().map(|view| {
-            let trade = &view.trade;
-            [
-                trade.trade_id.clone(),
-                trade.buyer.clone(),
-                trade.seller.clone(),
-                trade.isin.clone(),
-                trade.quantity.to_string(),
-                trade.amount.to_string(),
-                describe_pending(view),
-            ]
-        });
-        let headers = ["trade", "buyer", "seller", "isin", ">quantity", ">amount", "state"];
-        let mut lines = vec![format_table(headers, rows)];
+        let mut lines = vec![format_pending_table(&list.trades)];
         lines.push(format!("{} of {} pending trades", list.trades.len(), list.total_count));
         let shortfalls = list.shortfalls.iter();
         lines.extend(
@@ -144,6 +193,29 @@ pub async fn list_pending(
             );
         }
         lines.join("\n")
+    })
+}
+
+pub async fn list_fails(
+    client: &ApiClient,
+    args: PendingArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    // Each page scans the backlog, so the pages are as large as possible.
+    let limit = args.limit as usize;
+    let request = client.list_fails(None, limit.min(MAX_REQUEST_TRADES));
+    let mut list = read_with_outages(client, output, request).await?;
+    while let Some(next) = list.next.filter(|_| list.trades.len() < limit) {
+        let page = client
+            .list_fails(Some(next.0), (limit - list.trades.len()).min(MAX_REQUEST_TRADES))
+            .await?;
+        list.trades.extend(page.trades);
+        list.next = page.next;
+    }
+    output.print(&list, || {
+        let moment = if list.is_final { "at the cut-off of" } else { "so far on" };
+        let (table, count) = (format_pending_table(&list.trades), list.trades.len());
+        format!("{table}\n{count} of {} fails {moment} {}", list.total_count, list.business_date)
     })
 }
 

@@ -12,11 +12,12 @@ use kairn_member_api::ApiClient;
 use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
 
+use super::reports::get_business_date;
 use crate::{exit::UsageError, output::Output, session::NetworkArgs};
 
 #[derive(Debug, clap::Args)]
 pub struct StatementArgs {
-    /// The day [default: today, in UTC]
+    /// The business date [default: the current one]
     #[arg(value_name = "YYYY-MM-DD")]
     date: Option<TradeDate>,
     /// Start at this batch, to split a day that is too large for one statement
@@ -57,16 +58,15 @@ pub struct VerifyArgs {
     network: NetworkArgs,
 }
 
-fn get_current_date() -> TradeDate {
-    TradeDate::from_time_ms(Environment::from_system().get_time_ms())
-}
-
 pub async fn write_statement(
     client: &ApiClient,
     args: StatementArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let date = args.date.unwrap_or_else(get_current_date);
+    let date = match args.date {
+        Some(date) => date,
+        None => get_business_date(&client.get_status().await?),
+    };
     let (format, batches) =
         (if output.is_json { "json" } else { "csv" }, (args.first_batch, args.last_batch));
     let mut stdout = io::stdout().lock();

@@ -15,7 +15,7 @@ use serde::{Serialize, Serializer};
 
 use super::{
     optional_columns::{OptionalColumns, OptionalFields, parse_flag},
-    reports::print_outages,
+    reports::{get_business_date, print_outages},
     submit_messages::{MessageArgs, submit_messages},
 };
 use crate::{
@@ -90,10 +90,11 @@ pub async fn submit_trades(
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
-    let file = InputFile::load(path, &SUBMIT, &args.file_args)?;
+    let mut file = InputFile::load(path, &SUBMIT, &args.file_args)?;
     let currency = match client.get_status().await {
         Ok(node) => {
             print_outages(&node, output);
+            file.business_date = Some(get_business_date(&node));
             node.currency
         }
         // A node that starts during an outage has no status, but queues trades.

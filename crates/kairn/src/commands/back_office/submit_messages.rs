@@ -16,7 +16,6 @@ use kairn_connector::{
     iso20022, parse_account_id,
 };
 use kairn_member_api::ApiClient;
-use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
 use serde::Serialize;
 
@@ -119,7 +118,7 @@ pub async fn submit_messages(
     let node = client.get_status().await?;
     print_outages(&node, output);
     let mapper = TradeMapper::new(&node.bic, &node.currency, accounts);
-    let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+    let today = super::reports::get_business_date(&node);
     let read_source = |source: &mut Source| {
         let name = source.path.display().to_string();
         let messages =

@@ -7,7 +7,7 @@ use kairn_member_api::{
     ApiClient,
     types::{CommandRequest, InstructionKind, InstructionReport, InstructionRequest},
 };
-use kairn_protocol::{TradeDate, parse_trade_id};
+use kairn_protocol::{TradeDate, parse_trade_id, split_child_id};
 
 use super::{instruction_file::read_instruction_file, instructions::IdempotencyArgs};
 use crate::{
@@ -64,7 +64,7 @@ pub async fn instruct_trades(
     report.failures.extend(unsent);
     // A misspelled id is sent, because a trade from release 0.4.0 can have it.
     for failure in &mut report.failures {
-        if let Err(error) = parse_trade_id(&failure.trade.trade_id) {
+        if let Err(error) = parse_trade_id(split_child_id(&failure.trade.trade_id).0) {
             failure.reason = format!("{}; {error}", failure.reason);
         }
     }

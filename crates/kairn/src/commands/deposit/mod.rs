@@ -95,8 +95,14 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
             Records { rows, lines: Vec::new(), totals }
         }
         _ => {
-            let (file, names) =
+            let (mut file, names) =
                 (file.context("name a deposit, or pass --file")?, directory.clone());
+            if !file.open_table()?.get_title_rows().is_empty()
+                && Rules::new(client.get_network().await?.rules_version)
+                    .has(Capability::BusinessDay)
+            {
+                file.business_date = client.get_calendar().await?.business_day.map(|day| day.date);
+            }
             let parse_row = move |row: kairn_table::Row| DepositRow::parse(&names, issuer, row);
             file.read_records(get_currency(&directory), parse_row)?
         }
