@@ -145,8 +145,7 @@ which replaces the guessing from paths and host names (K23). `kairn promote` cla
 
 ## Asset servicing
 
-- The operator's keys are in [quorum.md](quorum.md).
-- A default is a suspension with two more flags: withdrawals are blocked, and one party's cancellation is complete.
+- The operator's keys are in [quorum.md](quorum.md), and defaults in [defaults.md](defaults.md).
 - A blocked instrument parks its trades from the next `Freeze`. A retirement cancels them.
 - A distribution is a group of payments with a flag that only an instrument's paying agent may set. Its ids derive from the event and the holder, so a repeat is a duplicate.
 - Holders of record are read from a copy-on-write register, off the ledger's threads.

@@ -272,8 +272,7 @@ def test_default_has_one_start_and_no_end_while_its_trade_is_unpaid(network, pag
     network.run_command("operator", "suspend", BUYER)
     expect(page.locator("#cascade")).to_contain_text(f"{BUYER} is suspended with unsettled trades")
     states = page.evaluate("defaultStates")
-    # The console lists only the last 60 batches.
-    pattern = f"(Ongoing|Unresolved) since (batch {first_batch} |at least)"
+    pattern = f"(Ongoing|Unresolved) since batch {first_batch} "
     assert states[0].startswith(f"Ongoing since batch {first_batch} ")
     assert all(re.match(pattern, state) for state in states), states
 
@@ -292,6 +291,40 @@ def test_start_of_a_default_survives_a_restart_of_the_replica(network, page):
     expect(page.locator("#cascade")).to_contain_text(f"Ongoing since batch {first_batch} ")
     network.run_command("operator", "resume")
     expect(banner).to_have_text(heading)
+
+
+def test_console_follows_overlapping_defaults_for_more_than_60_batches(network, page):
+    network.start_nodes()
+    network.open_page(page, CONSOLE)
+    network.run_command("operator", "parameters", "--batch-interval-ms=100")
+    rows = page.locator("#defaults tbody tr")
+
+    def get_first_batch(trade_id):
+        return network.run_command("trade", trade_id, "--as", BUYER)["acknowledged_batch"]
+
+    network.submit_trade(amount=2**62)
+    expect(rows).to_contain_text([f"Ongoing since batch {get_first_batch(TRADE_ID)} "])
+    network.wait_for_batches(2)
+    network.run_command("funding", "stop", "--as", SELLER)
+    expect(rows).to_have_count(2)
+    expect(rows.filter(has_text=SELLER)).not_to_contain_text(f"batch {get_first_batch(TRADE_ID)} ")
+
+    # The seller's default ends, because its only trade now waits for the suspended buyer.
+    network.run_command("operator", "declare-default", BUYER)
+    network.run_command("funding", "resume", "--as", SELLER)
+    network.wait_for_batches(65)
+    expect(page.locator("#cascade")).to_contain_text("No recent batch has excluded a member")
+    unresolved = rf"Unresolved since batch {get_first_batch(TRADE_ID)} .*{BUYER} is declared"
+    expect(page.locator("#cascade .badge")).to_contain_text(re.compile(unresolved))
+    expect(rows).to_contain_text([re.compile(unresolved), re.compile(f"Ended .*{SELLER}")])
+
+    network.run_command("cancel", "--counterparty", BUYER, "--as", SELLER)
+    expect(page.locator("#member-backlog tbody tr")).to_have_count(0)
+    expect(page.locator("#cascade .badge")).to_contain_text(re.compile(unresolved))
+    network.run_command("operator", "reinstate", BUYER)
+    expect(page.locator("#cascade .badge")).to_contain_text(re.compile(f"Ended .*{BUYER}"))
+    for bic in (BUYER, SELLER):
+        assert network.run_command("trade", TRADE_ID, "--as", bic)["status"] == "cancelled"
 
 
 def test_pages_stay_current_during_a_pause(network, page):

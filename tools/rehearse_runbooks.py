@@ -127,8 +127,10 @@ class Rehearsal:
         cancelled_id = self.submit_trade(BUYER, DEFAULTER, UNFUNDED_ISIN, 1000)
         self.wait_for_output(f"pending --as {DEFAULTER}", cancelled_id)
         self.run_command(f"operator suspend {DEFAULTER}")
+        self.run_command(f"operator declare-default {DEFAULTER}")
+        withdrawal = f"withdraw {CURRENCY} 1 --idempotency-key blocked --as {DEFAULTER}"
+        check_contains(self.network.run_process(*withdrawal.split()).stderr, "in default")
         self.run_command(f"cancel --counterparty {DEFAULTER} --as {BUYER}")
-        self.run_command(f"cancel --counterparty {BUYER} --as {DEFAULTER}")
         self.offices.cancelled_ids.add(cancelled_id)
         self.wait_for_trade(cancelled_id, "cancelled")
         self.run_command(f"operator reinstate {DEFAULTER}")

@@ -227,14 +227,14 @@ impl Auditor {
                 directory.assets.extend(isins.iter().map(|isin| (isin.clone(), *issuer)));
             }
             &Command::SetSuspended { member, is_suspended } => {
-                let event = Event::SuspensionChanged { is_suspended };
-                streams.expect_event(member.into(), "SuspensionChanged", &event)?;
-                let was_available = self.is_available(member);
-                self.directory.suspended_members.remove(&member);
-                self.directory.suspended_members.extend(is_suspended.then_some(member));
-                if self.has_ordered_streams() && self.is_available(member) != was_available {
-                    self.replay_availability_change(member, streams)?;
-                }
+                self.replay_suspension(member, is_suspended, streams)?
+            }
+            &Command::DeclareDefault { member } => {
+                self.standings.defaulted.insert(member);
+                self.replay_suspension(member, true, streams)?
+            }
+            &Command::RemoveMember { member } => {
+                self.standings.pending_removals.insert(member, None);
             }
             Command::SetParameters(parameters) => directory.parameters = parameters.clone(),
             Command::AddReplica(replica) => {

@@ -127,7 +127,7 @@ impl Auditor {
         for Deposit { member, asset, .. } in deposits {
             let issuer = Principal::Issuer(self.directory.assets[asset.to_index()].1);
             require_rule(issuer == signer, "the signer is not the issuer")?;
-            require_rule(self.directory.has_member(*member), "the member does not exist")?;
+            self.validate_no_removal(*member)?;
         }
         Ok(())
     }

@@ -29,6 +29,7 @@ mod row_rules;
 mod schedule;
 mod sequences;
 mod source;
+mod standing;
 mod statement;
 mod trace;
 mod trade_ids;

@@ -54,7 +54,9 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
             increments.iter().map(|it| Subject::StandingCap(it.asset)).collect()
         }
         Command::Revoke { asset } => vec![Subject::StandingCap(*asset)],
-        Command::SetSuspended { member, .. } => vec![Subject::Suspension(*member)],
+        Command::SetSuspended { member, .. }
+        | Command::DeclareDefault { member }
+        | Command::RemoveMember { member } => vec![Subject::Suspension(*member)],
         Command::SetCounterpartyHold { counterparty, .. } => {
             vec![Subject::CounterpartyHold(*counterparty)]
         }

@@ -142,6 +142,7 @@ impl Auditor {
             moved.standing_draws.iter().for_each(|draw| account.draw_standing_cap(*draw));
         }
         self.reserved = Some(movements);
+        self.check_accounts_for_removal();
         Ok(())
     }
 
@@ -187,7 +188,11 @@ impl Auditor {
             }
         });
         match self.has_ordered_streams() {
-            true => Ok(self.settle_trades(report)),
+            true => {
+                let summary = self.settle_trades(report);
+                self.finish_removals();
+                Ok(summary)
+            }
             false => self.settle_legacy_trades(report),
         }
     }

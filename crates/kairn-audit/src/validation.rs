@@ -49,9 +49,11 @@ impl Auditor {
             Command::SetCalendar(_) | Command::ConfirmTime { .. } | Command::SplitTrades(_) => {
                 Some(Capability::BusinessDay)
             }
-            Command::Approved(_) | Command::SetQuorum { .. } | Command::AddRecoveryKey { .. } => {
-                Some(Capability::AssetServicing)
-            }
+            Command::DeclareDefault { .. }
+            | Command::RemoveMember { .. }
+            | Command::Approved(_)
+            | Command::SetQuorum { .. }
+            | Command::AddRecoveryKey { .. } => Some(Capability::AssetServicing),
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
             }
@@ -179,6 +181,9 @@ impl Auditor {
                     are_sums_in_range(increments, |asset| account.get_holding(asset).standing_cap);
                 require_rule(is_in_range, "the cap exceeds 2^63 - 1")
             }
+            Command::Withdraw(_) if self.standings.defaulted.contains(&member) => {
+                Err("the member is in default")
+            }
             Command::Revoke { asset } | Command::Withdraw(AssetAmount { asset, .. }) => {
                 self.validate_assets(std::iter::once(*asset))
             }
@@ -224,8 +229,15 @@ impl Auditor {
             Command::RevokeAuditor { auditor } => {
                 require_rule(auditor.0 < directory.auditor_count, "the auditor does not exist")
             }
-            Command::SetSuspended { member, .. } => {
-                require_rule(directory.has_member(*member), "the member does not exist")
+            Command::SetSuspended { member, .. } | Command::DeclareDefault { member } => {
+                self.validate_current_member(*member)
+            }
+            Command::RemoveMember { member } => {
+                require_rule(
+                    directory.suspended_members.contains(member),
+                    "the member is not suspended",
+                )?;
+                self.validate_no_removal(*member)
             }
             Command::AddReplica(replica) => match directory.get_key(Principal::Replica(replica.id))
             {

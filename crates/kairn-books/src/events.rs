@@ -114,6 +114,7 @@ impl Books {
             Event::AvailabilityChanged { member, is_available } => {
                 self.add_change(AccountChange::AvailabilityChanged(member, is_available))?
             }
+            Event::CancelledInDefault { trade } => self.cancel_in_default(trade)?,
             Event::EpochBegan(_) => update.has_epoch_changed = true,
             Event::PermissionsReset => {
                 self.add_change(AccountChange::PermissionsReset)?;

@@ -19,6 +19,7 @@ mod backlog;
 mod business_dates;
 mod calls;
 mod checkpoint;
+mod close_out;
 mod error;
 mod events;
 mod explanation;

@@ -93,6 +93,11 @@ impl Client {
         Ok(send_typed_query!(self, Calendar))
     }
 
+    /// Returns the members that are in default or removed. It needs rules 6. Linearizable.
+    pub async fn get_standings(&self) -> Result<kairn_protocol::Standings, ClientError> {
+        Ok(send_typed_query!(self, Standings))
+    }
+
     /// Returns the operator's quorum. It needs rules 6. Linearizable.
     pub async fn get_quorum(&self) -> Result<kairn_protocol::QuorumView, ClientError> {
         Ok(send_typed_query!(self, Quorum))

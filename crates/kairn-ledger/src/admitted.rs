@@ -216,6 +216,8 @@ pub(crate) enum Effect {
         is_recovering: bool,
     },
     SetSuspended(MemberId, bool),
+    /// It also suspends the member.
+    DeclareDefault(MemberId),
     ReportReady(MemberId),
     RevokeAuthorisations(MemberId),
     SetFundingEnabled(MemberId, bool),

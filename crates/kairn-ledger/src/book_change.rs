@@ -73,6 +73,8 @@ pub struct FinalTotals {
     pub(crate) batch_id: BatchId,
     /// By submitter, then by counterparty. Rows grow on demand.
     pub(crate) totals: Vec<Vec<PairTotal>>,
+    /// The suspended members that had no balance when funding closed.
+    pub(crate) empty_accounts: Vec<MemberId>,
 }
 
 impl FinalTotals {

@@ -42,7 +42,7 @@ pub use prepare::{
     PreparedEntry, SignatureCheck, prepare_endorsed_entries, prepare_entries, prepare_entry,
 };
 pub use settlement::{
-    AnswerState, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
-    SettlementSnapshot, Step,
+    AnswerState, DatedBatch, DefaultRecord, Diverged, Progress, Proposal, Settlement,
+    SettlementOptions, SettlementOutput, SettlementSnapshot, Step,
 };
 pub use snapshot::{PageIdentity, PageReader, PageWriter};

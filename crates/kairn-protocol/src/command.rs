@@ -139,6 +139,12 @@ pub enum Command {
     SetQuorum { quorum: Quorum, operator_key: Option<PublicKey> },
     /// Issuer, from rules 6: registers its recovery key, unless it has one.
     AddRecoveryKey { key: PublicKey },
+    /// Operator, from rules 6: suspends a member, blocks its withdrawals, and lets each counterparty cancel
+    /// their trades alone. A reinstatement ends all three.
+    DeclareDefault { member: MemberId },
+    /// Operator, from rules 6: blocks deposits for a suspended member, and revokes its keys at the `Settle` of the next
+    /// batch whose funding closes. If the member has a balance or a pending trade then, the request lapses.
+    RemoveMember { member: MemberId },
 }
 
 impl Command {
@@ -167,9 +173,11 @@ impl Command {
             Self::SetCalendar(_) | Self::ConfirmTime { .. } | Self::SplitTrades(_) => {
                 Capability::BusinessDay
             }
-            Self::Approved(_) | Self::SetQuorum { .. } | Self::AddRecoveryKey { .. } => {
-                Capability::AssetServicing
-            }
+            Self::DeclareDefault { .. }
+            | Self::RemoveMember { .. }
+            | Self::Approved(_)
+            | Self::SetQuorum { .. }
+            | Self::AddRecoveryKey { .. } => Capability::AssetServicing,
             _ => return None,
         })
     }

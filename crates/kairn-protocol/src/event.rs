@@ -85,6 +85,8 @@ pub enum Event {
         version: RequestVersion,
         outcome: InstructionOutcome,
     },
+    /// Both parties' streams, from rules 6: one party's request has cancelled `trade`, because the other is in default.
+    CancelledInDefault { trade: TradeNumber },
 }
 
 /// A trade that another member submitted. `terms` are from the receiver's side.

@@ -219,6 +219,10 @@ pub enum Rejection {
     WithdrawalsBlocked,
     #[error("the command needs {missing_count} more of the officers' approvals")]
     ApprovalsMissing { missing_count: u8 },
+    #[error("the operator has declared the member in default, which blocks its withdrawals")]
+    MemberInDefault,
+    #[error("member {0} is removed, or is being removed")]
+    MemberRemoved(MemberId),
 }
 
 impl Rejection {

@@ -1,5 +1,7 @@
 //! Read requests and their answers.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -75,6 +77,8 @@ pub enum Query {
     Calendar,
     /// From rules 6: the operator's quorum, for the operator, its officers and auditors. Linearizable.
     Quorum,
+    /// From rules 6: the members that are in default or removed. Linearizable.
+    Standings,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -115,6 +119,16 @@ pub enum Answer {
     TradeSequence(u64),
     Calendar(CalendarView),
     Quorum(QuorumView),
+    Standings(Standings),
+}
+
+/// All these members are suspended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standings {
+    pub defaulted: BTreeSet<MemberId>,
+    /// Each with the batch whose `Settle` decides its removal.
+    pub pending_removals: BTreeMap<MemberId, BatchId>,
+    pub removed: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

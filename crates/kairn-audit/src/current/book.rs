@@ -151,7 +151,7 @@ pub(super) struct ClosedTrades {
 
 #[derive(Default)]
 pub(crate) struct Book {
-    pub(super) trades: HashMap<TradeNumber, BookTrade>,
+    pub(crate) trades: HashMap<TradeNumber, BookTrade>,
     /// Each of `trades`, under both of its parties.
     numbers: HashMap<(TradeIdentity, MemberId), TradeNumber>,
     pub(crate) migrated_id_hasher: Option<IdHasher>,

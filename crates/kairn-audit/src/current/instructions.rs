@@ -192,6 +192,10 @@ impl Auditor {
         let is_latest = records[index].apply_instruction(instruction, version);
         records[1 - index].has_cancel |=
             is_cancel && entry.is_unmatched && party == entry.submitter;
+        let is_closed_out = is_cancel
+            && !records[1 - index].has_cancel
+            && self.standings.defaulted.contains(&get_parties(&trade)[1 - index]);
+        records[1 - index].has_cancel |= is_closed_out;
         let (after, is_cancelled) = (records[index], entry.is_cancelled());
         let digest = entry.compute_terms_digest();
         let terms = || digest;
@@ -205,6 +209,13 @@ impl Auditor {
         };
         if let Some(change) = change {
             self.tell_counterparty(party, &trade, change, notices);
+        }
+        for party in get_parties(&trade).into_iter().filter(|_| is_closed_out) {
+            notices.push_event(
+                party,
+                "CancelledInDefault",
+                Event::CancelledInDefault { trade: number },
+            );
         }
         if is_cancelled {
             self.propagate_cancellation(number, notices);

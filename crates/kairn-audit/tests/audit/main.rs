@@ -1,5 +1,6 @@
 //! Audits histories that the real ledger wrote: unchanged, and with one defect each.
 
+mod close_out;
 mod fuzz;
 mod generator;
 mod history;

@@ -10,7 +10,7 @@ use crate::{
     rules_6::build_network,
 };
 
-const DONE: Outcome = Outcome::Applied(Receipt::Done);
+pub const DONE: Outcome = Outcome::Applied(Receipt::Done);
 const PAUSE: Command = Command::SetPaused { is_paused: true };
 const RESUME: Command = Command::SetPaused { is_paused: false };
 
@@ -53,12 +53,12 @@ fn create_network() -> Network {
     network
 }
 
-fn check_audit(network: &mut Network) {
+pub fn check_audit(network: &mut Network) {
     network.run_batch();
     audit_chunks(Auditor::new(&network.genesis), network.get_settled_chunks()).unwrap();
 }
 
-fn assert_invalid(outcome: Outcome, expected: &str) {
+pub fn assert_invalid(outcome: Outcome, expected: &str) {
     let is_expected =
         matches!(&outcome, Outcome::Rejected(it) if it.to_string().contains(expected));
     assert!(is_expected, "expected {expected:?}, got {outcome:?}");

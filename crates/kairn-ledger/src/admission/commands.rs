@@ -202,6 +202,9 @@ impl Admission {
             }
             Command::Withdraw(withdrawal) => {
                 self.check_asset_amounts(&[withdrawal])?;
+                if self.directory.standings().defaulted.contains(&member) {
+                    return Err(Rejection::MemberInDefault);
+                }
                 Request::Withdraw(member, withdrawal)
             }
             command if self.intake.is_none() => {
@@ -268,6 +271,14 @@ impl Admission {
             Command::SetSuspended { member, is_suspended } => {
                 self.get_directory_mut().set_suspended(member, is_suspended)?;
                 return Ok(decide_done(Effect::SetSuspended(member, is_suspended)));
+            }
+            Command::DeclareDefault { member } => {
+                self.get_directory_mut().declare_default(member)?;
+                return Ok(decide_done(Effect::DeclareDefault(member)));
+            }
+            Command::RemoveMember { member } => {
+                let batch_id = self.pipeline.state.last_closed.next();
+                self.get_directory_mut().request_removal(member, batch_id)?
             }
             Command::RevokeAuditor { auditor } => {
                 self.get_directory_mut().revoke_auditor(auditor)?
@@ -375,7 +386,7 @@ impl Admission {
     ) -> Result<(), Rejection> {
         check_item_count(deposits.len())?;
         for deposit in deposits {
-            self.directory.check_member(deposit.member)?;
+            self.directory.check_not_removed(deposit.member)?;
             self.directory.check_asset(deposit.asset)?;
             if self.directory.get_issuer(deposit.asset) != Some(issuer) {
                 return Err(Rejection::NotIssuer(deposit.asset));

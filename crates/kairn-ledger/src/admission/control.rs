@@ -363,6 +363,9 @@ impl Admission {
                 Some(totals) => intake.agreements.subtract_final_trades(totals),
                 None => intake.agreements.expect_late_totals(batch_id),
             }
+            final_totals
+                .filter(|it| it.batch_id == batch_id)
+                .inspect(|it| self.finish_removals(it));
         }
         let lists_changes = self.lists_backlog_changes(batch_id);
         let counts_pairs = certificate.result.rules().has(Capability::PairQuota);

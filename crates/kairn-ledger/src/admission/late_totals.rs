@@ -1,13 +1,16 @@
 //! From rules 6: lets `Admission` pass a `Settle` before it has that batch's [`FinalTotals`].
 //!
-//! The totals only free limits. An entry that stays within the limits without them has the same result with
+//! Unless a removal of a member waits for them, the totals only free limits. An entry that stays within the limits without them has the same result with
 //! them, so a replica whose own close has not finished keeps acknowledging trades.
+
+use std::sync::Arc;
 
 use kairn_protocol::{BatchId, Command, Principal};
 
-use super::{Admission, terms::PAIR_QUOTA_DIVISOR};
+use super::{Admission, intake::TradeIntake, terms::PAIR_QUOTA_DIVISOR};
 use crate::{
     FinalTotals, PreparedEntry,
+    member_table::iter_member_ids,
     prepare::{Payload, PreparedBody, PreparedCommand, RowTerms},
 };
 
@@ -22,12 +25,32 @@ impl Admission {
     pub fn apply_late_totals(&mut self, totals: &FinalTotals) {
         if self.get_late_batch() == Some(totals.batch_id) {
             self.get_intake_mut().agreements.subtract_late_totals(totals);
+            self.finish_removals(totals);
+        }
+    }
+
+    /// Decides the removals that waited for `totals`, which the agreements already reflect.
+    pub(super) fn finish_removals(&mut self, totals: &FinalTotals) {
+        let Some(TradeIntake { agreements, .. }) = &self.intake else { return };
+        for member in self.directory.list_due_removals(totals.batch_id) {
+            let has_trades = iter_member_ids().take(self.directory.member_count()).any(|other| {
+                agreements.count_pair_trades(member, other)
+                    + agreements.count_pair_trades(other, member)
+                    > 0
+            });
+            let is_removed = !has_trades && totals.empty_accounts.contains(&member);
+            Arc::make_mut(&mut self.directory).finish_removal(member, is_removed);
         }
     }
 
     /// Returns whether the totals of [`Self::get_late_batch`] must be applied before `entry`.
     pub fn needs_late_totals(&self, entry: &PreparedEntry) -> bool {
-        let (Some(intake), Some(_)) = (&self.intake, self.get_late_batch()) else { return false };
+        let (Some(intake), Some(batch_id)) = (&self.intake, self.get_late_batch()) else {
+            return false;
+        };
+        if !self.directory.list_due_removals(batch_id).is_empty() {
+            return true;
+        }
         let commands = match &entry.body {
             PreparedBody::Commands(commands) => commands,
             PreparedBody::Freeze { .. } | PreparedBody::ReportDate(_) => return false,

@@ -482,6 +482,7 @@ impl Admission {
         sections.insert("business_clock", &self.business_clock);
         sections.insert("gateways", &self.directory.gateways);
         sections.insert("quorum", &self.directory.quorum);
+        sections.insert("standings", &self.directory.standings);
         let mut writer =
             SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?
                 .with_pages(pages);
@@ -508,6 +509,7 @@ impl Admission {
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
         directory.quorum = sections.take("quorum")?;
+        directory.standings = sections.take("standings")?;
         let admission = Self {
             directory: Arc::new(directory),
             pipeline,

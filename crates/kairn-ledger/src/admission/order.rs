@@ -44,7 +44,12 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
         (Member(_), Command::ReportFundingEnabled { .. }) => Subject::FundingSwitch,
         (Member(_) | Replica(_), Command::ReportRules { .. }) => Subject::ReportedRules,
         (Recovery(_) | IssuerRecovery(_), Command::RecoverKey { .. }) => Subject::SigningKey,
-        (Operator, Command::SetSuspended { member, .. }) => Subject::Suspension(*member),
+        (
+            Operator,
+            Command::SetSuspended { member, .. }
+            | Command::DeclareDefault { member }
+            | Command::RemoveMember { member },
+        ) => Subject::Suspension(*member),
         (Operator, Command::AddReplica(info)) => Subject::Replica(info.id),
         (Operator, Command::SetParameters(_)) => Subject::Parameters,
         (Operator, Command::SetSchedule { .. }) => Subject::Schedule,

@@ -4,6 +4,7 @@ mod gateways;
 mod quorum;
 mod registration;
 mod replicas;
+mod standing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +14,7 @@ use std::{
 use kairn_protocol::{
     AssetId, BatchContext, BatchId, Digest, DirectoryView, GatewayId, GatewayInfo, Genesis,
     HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal, PublicKey, Rejection,
-    ReplicaId, Rules, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
+    ReplicaId, Rules, Standings, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,9 +48,11 @@ pub struct Directory {
     /// A snapshot holds them in a section of their own.
     #[serde(skip)]
     pub(crate) gateways: BTreeMap<GatewayId, GatewayInfo>,
-    /// It also has a section of its own.
+    /// These two also have sections.
     #[serde(skip)]
     pub(crate) quorum: QuorumState,
+    #[serde(skip)]
+    pub(crate) standings: Standings,
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
@@ -107,6 +110,7 @@ impl Directory {
             rules_versions: BTreeMap::new(),
             gateways: BTreeMap::new(),
             quorum: QuorumState::default(),
+            standings: Standings::default(),
             names_digest: OnceLock::new(),
             member_keys: OnceLock::new(),
         };

@@ -135,16 +135,6 @@ impl Directory {
         Ok(first_id)
     }
 
-    pub(crate) fn set_suspended(
-        &mut self,
-        member: MemberId,
-        is_suspended: bool,
-    ) -> Result<(), Rejection> {
-        self.check_member(member)?;
-        self.members[member.to_index()].is_suspended = is_suspended;
-        Ok(())
-    }
-
     pub(crate) fn set_parameters(
         &mut self,
         parameters: Parameters,

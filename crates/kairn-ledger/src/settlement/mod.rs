@@ -22,7 +22,8 @@ use kairn_protocol::{
 };
 
 pub use self::progress::{
-    AnswerState, Diverged, Progress, Proposal, SettlementOptions, SettlementOutput, Step,
+    AnswerState, DatedBatch, DefaultRecord, Diverged, Progress, Proposal, SettlementOptions,
+    SettlementOutput, Step,
 };
 use self::{
     current::{CurrentSettlement, CurrentSnapshot},
@@ -200,6 +201,14 @@ impl Settlement {
 
     pub fn get_supply(&self, asset: AssetId) -> u64 {
         self.register().supplies.get(asset)
+    }
+
+    /// From rules 6: returns the current or last default of each member that has had one.
+    pub fn list_defaults(&self) -> Vec<(MemberId, DefaultRecord)> {
+        match &self.0 {
+            ByRules::Current(state) => state.list_defaults(),
+            ByRules::Legacy(_) => Vec::new(),
+        }
     }
 
     /// Returns the members that have rolled trades, in descending order of value.

@@ -141,3 +141,18 @@ impl Proposal {
         Ok(())
     }
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct DatedBatch {
+    pub batch_id: BatchId,
+    pub close_time_ms: u64,
+}
+
+/// A period in which a member did not fund its trades, or the operator had declared it in default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct DefaultRecord {
+    pub start: DatedBatch,
+    /// Whether the last open batch excluded the member. If not, its failed trades are parked, or the default is declared.
+    pub is_short: bool,
+    pub end: Option<DatedBatch>,
+}

@@ -3,6 +3,7 @@
 //! It has its own thread and runtime, so no request takes a worker of the replica's runtime. Only
 //! `/v1/backlog` takes a stage's lock.
 
+mod defaults;
 mod health;
 mod metrics;
 mod overview;
@@ -92,14 +93,16 @@ fn create_router(console: Arc<Console>, token: Token) -> Router {
         include_str!("assets/sections.html"),
         include_str!("assets/main.js"),
     );
-    let script = ([(CONTENT_TYPE, JAVASCRIPT)], include_str!("assets/timelines.js"));
+    let serve_script = |text: &'static str| get(([(CONTENT_TYPE, JAVASCRIPT)], text));
     Router::new()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/overview", get(overview::get_overview))
+        .route("/v1/defaults", get(defaults::list_defaults))
         .route("/v1/backlog", get(overview::list_backlogs))
         .route("/v1/batches/{batch_id}/exclusions", get(overview::list_exclusions))
         .route_layer(middleware::from_fn_with_state(token, require_token))
-        .route("/assets/timelines.js", get(script))
+        .route("/assets/timelines.js", serve_script(include_str!("assets/timelines.js")))
+        .route("/assets/defaults.js", serve_script(include_str!("assets/defaults.js")))
         .route("/livez", get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
         .with_state(console)

@@ -32,6 +32,7 @@ pub(super) struct Overview {
     currency: String,
     member_count: usize,
     suspended_members: Vec<MemberId>,
+    defaulted_members: Vec<MemberId>,
     time_ms: u64,
     is_serving: bool,
     problems: Vec<Problem>,
@@ -58,7 +59,6 @@ struct BatchSummary {
     settled_count: u64,
     transfer_count: u64,
     excluded_count: u64,
-    excluded_members: Vec<MemberId>,
     backlog_count: u64,
     /// `None` if the batch has no trades.
     settled_value_share: Option<f64>,
@@ -91,7 +91,6 @@ fn summarise_batch(
         settled_count: counts.settled_count,
         transfer_count: counts.transfer_count,
         excluded_count: counts.excluded_count,
-        excluded_members: report.exclusions.iter().map(|exclusion| exclusion.member).collect(),
         backlog_count: counts.backlog_count,
         settled_value_share: (counts.value > 0)
             .then(|| counts.settled_value as f64 / counts.value as f64),
@@ -121,6 +120,7 @@ pub(super) async fn get_overview(
             .map(MemberId)
             .filter(|member| directory.is_suspended(*member))
             .collect(),
+        defaulted_members: directory.standings().defaulted.iter().copied().collect(),
         time_ms: node.environment.get_time_ms(),
         is_serving,
         problems: update_problems(node),

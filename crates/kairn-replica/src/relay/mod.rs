@@ -93,7 +93,12 @@ impl Relay {
         let (replicas, gateways) = (directory.list_replicas(), directory.list_gateways());
         self.topology_hash.store(compute_topology_hash(&replicas, &gateways), Ordering::Relaxed);
         let member_ids = (0..directory.member_count() as u16).map(MemberId);
-        let member_keys = member_ids.map_while(|id| directory.get_key(Principal::Member(id)));
+        let member_keys = member_ids.map(|id| {
+            // The list is by id, so a removed member has a key whose secret nobody knows.
+            let derive_placeholder =
+                || PublicKey(kairn_protocol::Digest::hash_value("kairn removed member", &id).0);
+            directory.get_key(Principal::Member(id)).unwrap_or_else(derive_placeholder)
+        });
         let view = GatewayDirectory { member_keys: member_keys.collect(), replicas, gateways };
         if *self.directory.borrow() != view {
             self.directory.send_replace(view);

@@ -101,6 +101,10 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             access.synchronize_admission().await?;
             Answer::Quorum(access.node.get_directory().to_quorum_view())
         }
+        Query::Standings => {
+            access.synchronize_admission().await?;
+            Answer::Standings(access.node.get_directory().standings().clone())
+        }
         Query::Supply => issuer::get_supply(access).await?,
         Query::Movements { after_index, max_index } => {
             issuer::list_movements(access, after_index, max_index).await?

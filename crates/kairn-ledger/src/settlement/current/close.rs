@@ -113,7 +113,9 @@ impl CurrentSettlement {
         let progress = Some(Progress::FundingClosed(proposal.clone()));
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
 
-        let final_totals = Arc::new(self.book.sum_final_trades(&close, &cancelled, parallelism));
+        let final_totals = self.book.sum_final_trades(&close, &cancelled, parallelism);
+        let empty_accounts = self.list_empty_accounts();
+        let final_totals = Arc::new(FinalTotals { empty_accounts, ..final_totals });
         for ((state, account), result) in
             self.members.iter_mut().zip(&mut self.register.accounts).zip(&members)
         {
@@ -185,6 +187,8 @@ impl CurrentSettlement {
                 CertifiedStatement { certificate: certificate.clone(), proof, statement };
             events.push(member.into(), &Event::Settled(Box::new(statement)));
         }
+        let first_round = exclusions.iter().filter(|exclusion| exclusion.round == 1);
+        let short_members = first_round.map(|exclusion| exclusion.member).collect();
         let report = Box::new(BatchReport { certificate, counts, exclusions, is_unfinished });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
         let progress = Some(Progress::Settled { report, is_snapshot_due });
@@ -196,6 +200,7 @@ impl CurrentSettlement {
             || self.book.remove_final_trades(&cancelled),
             || map_members(parallelism, accounts, |_, (account, it)| account.apply_nets(&it.nets)),
         );
+        self.update_defaults(&proposal.result, &short_members);
         Ok(published)
     }
 }

@@ -81,8 +81,15 @@ impl CurrentSettlement {
                 .for_each(|key| self.admit_member(key, signature, is_recovering, events)),
             Effect::SetSuspended(member, is_suspended) => {
                 self.members[member.to_index()].is_suspended = is_suspended;
+                if !is_suspended {
+                    self.book.set_defaulted(member, false);
+                }
                 events.push(member.into(), &Event::SuspensionChanged { is_suspended });
                 self.update_availability(member, events);
+            }
+            Effect::DeclareDefault(member) => {
+                self.book.set_defaulted(member, true);
+                self.apply_effect(Effect::SetSuspended(member, true), signature, events);
             }
             Effect::SetUpgraded(member) => {
                 self.members[member.to_index()].is_outdated = false;

@@ -4,6 +4,7 @@ mod book;
 mod cap_increases;
 mod close;
 mod commands;
+mod defaults;
 mod freeze;
 mod funding;
 mod prefetch;
@@ -34,7 +35,7 @@ use super::{
     cover::BatchCaps,
     exported_state::{ExportedState, ExportedTrade},
     nets::get_debit,
-    progress::{Diverged, Proposal, SettlementOptions, SettlementOutput, Step},
+    progress::{DefaultRecord, Diverged, Proposal, SettlementOptions, SettlementOutput, Step},
     recording::notify_members,
     register::Register,
 };
@@ -62,6 +63,7 @@ struct Member {
     summary: BacklogSummary,
     /// The hash of its trades that the collecting batch has accepted.
     trade_hasher: BlockHasher,
+    last_default: Option<DefaultRecord>,
 }
 
 #[derive(Clone, Debug)]

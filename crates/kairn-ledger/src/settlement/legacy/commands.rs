@@ -98,7 +98,9 @@ impl LegacySettlement {
     ) {
         match effect {
             Effect::None => {}
-            Effect::Rows(_) | Effect::SetUpgraded(..) => unreachable!("the effect needs rules 6"),
+            Effect::Rows(_) | Effect::SetUpgraded(..) | Effect::DeclareDefault(_) => {
+                unreachable!("the effect needs rules 6")
+            }
             Effect::Trades(submitter, group) => {
                 if let Outcome::Applied(Receipt::Trades(acks)) = outcome {
                     self.collect_trades(submitter, &group, acks, rules, events);

@@ -1,6 +1,7 @@
 // A replica's console.
 
 import { createBarChart, createLineChart } from "./chart.js";
+import { describeDefault, formatBatch, rankDefaults, showDefaults } from "./defaults.js";
 import { createBadge, createElement, createNote, createTable, setContent, setSummary } from "./dom.js";
 import * as format from "./format.js";
 import { fetchJson, runPage } from "./session.js";
@@ -9,14 +10,12 @@ import { showTimelines } from "./timelines.js";
 const REFRESH_INTERVAL_MS = 500;
 const PHASES = ["Collecting", "Funding", "Settling", "Final"];
 const SHOWN_BATCH_COUNT = 3;
-/** The most batches in a row that lack the rolled trades, because they froze while another carried those. */
-const MAX_UNCARRYING_BATCHES = 2;
 const STOPPING_CODES = ["no_majority", "paused", "schedule_ahead"];
 
 /** The batch whose cascade is shown, with its exclusions. */
 let shownCascade = {};
-/** The backlog by member, and the batch after which it was read. */
-let knownBacklog = {};
+/** The backlogs and the defaults by member, and the batch after which they were read. */
+let knownFails = {};
 
 function getSettledShare(batch) {
   return batch?.trade_count ? batch.settled_count / batch.trade_count : null;
@@ -130,7 +129,8 @@ function createRound([round, exclusions], currency) {
   return createElement("div", { class: "round" }, `Round ${round}`, count, createElement("div", {}, ...badges));
 }
 
-async function showCascade(overview, backlogs) {
+async function showCascade(overview, [worstDefault]) {
+  const state = worstDefault ? createElement("p", {}, describeDefault(worstDefault)) : "";
   const { batches, currency } = overview;
   const cascades = batches.filter((batch) => batch.excluded_count > 0).reverse();
   const select = document.getElementById("cascade-batch");
@@ -143,7 +143,7 @@ async function showCascade(overview, backlogs) {
   }
   const batch = selected ?? cascades[0];
   if (!batch) {
-    setContent("cascade", createNote("No recent batch has excluded a member."));
+    setContent("cascade", state, createNote("No recent batch has excluded a member."));
     return;
   }
   if (batch.batch_id !== shownCascade.batchId) {
@@ -155,42 +155,7 @@ async function showCascade(overview, backlogs) {
     `Batch ${formatBatch(batch)} excluded ${format.formatCount(exclusions.length, "member")} in ` +
     `${format.formatCount(rounds.length, "round")}. It settled ${format.formatPercent(getSettledShare(batch))} ` +
     `of its trades, and rolled ${format.formatCash(batch.rolled_value, currency)}.`;
-  const state = createElement("p", {}, describeDefault(overview, batches.indexOf(batch), backlogs));
   setContent("cascade", state, createNote(summary), ...rounds.map((round) => createRound(round, currency)));
-}
-
-function formatBatch({ batch_id, close_time_ms }) {
-  return `${batch_id} (${format.formatTime(close_time_ms)} UTC)`;
-}
-
-/** Returns the index of the last batch, in the direction `step` from `index`, that excluded a member for the same default. */
-function findSeriesEnd(batches, index, step) {
-  let endIndex = index;
-  for (let next = index + step; batches[next] && Math.abs(next - endIndex) <= MAX_UNCARRYING_BATCHES + 1; next += step) {
-    if (batches[Math.min(next, next - step)].backlog_count === 0) break;
-    if (batches[next].excluded_count > 0) endIndex = next;
-  }
-  return endIndex;
-}
-
-/** Says whether the default that `batches[index]` is part of has ended. A batch without an exclusion does not end it. */
-function describeDefault({ batches, suspended_members }, index, backlogs) {
-  const [startIndex, endIndex] = [-1, 1].map((step) => findSeriesEnd(batches, index, step));
-  const excluded = new Set(batches.slice(startIndex, endIndex + 1).flatMap((batch) => batch.excluded_members));
-  const unpaid = backlogs.filter(({ member_id }) => excluded.has(member_id));
-  const later = batches.slice(endIndex + 1);
-  if (later.length > 0 && (unpaid.length === 0 || later.some((batch) => batch.backlog_count === 0))) {
-    return createBadge(`Ended: the last exclusion was in batch ${formatBatch(batches[endIndex])}`, "good");
-  }
-  const isStartKnown =
-    batches[0].batch_id === 1 ||
-    startIndex > MAX_UNCARRYING_BATCHES ||
-    batches.slice(0, startIndex).some((batch) => batch.backlog_count === 0);
-  const since = `since ${isStartKnown ? "" : "at least "}batch ${formatBatch(batches[startIndex])}`;
-  if (later.length <= MAX_UNCARRYING_BATCHES) return createBadge(`Ongoing ${since}`, "bad");
-  const { bic, member_id } = unpaid.find((it) => suspended_members.includes(it.member_id)) ?? unpaid[0];
-  const state = suspended_members.includes(member_id) ? "is suspended with" : "still has";
-  return createBadge(`Unresolved ${since}: ${bic} ${state} unsettled trades`, "warning");
 }
 
 function describeHealth({ status, is_disk_low }) {
@@ -251,10 +216,13 @@ function showGateways({ gateways }) {
   setContent("gateways", gateways.length > 0 ? createTable(columns, gateways) : note);
 }
 
-async function fetchBacklogs({ batches }) {
+async function fetchFails({ batches }) {
   const batchId = batches.at(-1)?.batch_id ?? 0;
-  if (batchId !== knownBacklog.batchId) knownBacklog = { batchId, backlogs: await fetchJson("v1/backlog") };
-  return knownBacklog.backlogs;
+  if (batchId !== knownFails.batchId) {
+    const [backlogs, defaults] = await Promise.all([fetchJson("v1/backlog"), fetchJson("v1/defaults")]);
+    knownFails = { batchId, backlogs, defaults };
+  }
+  return knownFails;
 }
 
 function showBacklog({ currency, suspended_members }, backlogs) {
@@ -276,9 +244,11 @@ async function refreshPage() {
   showCharts(overview);
   showReplicas(overview);
   showGateways(overview);
-  const backlogs = await fetchBacklogs(overview);
-  showBacklog(overview, backlogs);
-  await showCascade(overview, backlogs);
+  const fails = await fetchFails(overview);
+  const defaults = rankDefaults(overview, fails);
+  showBacklog(overview, fails.backlogs);
+  showDefaults(overview, defaults);
+  await showCascade(overview, defaults);
   return { problems: overview.problems, isLive: overview.is_serving };
 }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backlog;
+mod close_out;
 pub mod gateways;
 mod genesis;
 mod proposal;
@@ -59,7 +60,11 @@ enum OnlineCommand {
     Backlog,
     /// Reject a member's new trades, and keep its pending ones out of the batches
     Suspend { bic: String },
-    /// End a member's suspension
+    /// Suspend a member, block its withdrawals, and let each counterparty cancel their trades alone
+    DeclareDefault { bic: String },
+    /// Revoke the keys of a suspended member that has no balance and no pending trade. It is final
+    RemoveMember { bic: String },
+    /// End a member's suspension, and its default
     Reinstate {
         bic: String,
         /// Proceed even if the member's node has not reported the newest activated rules
@@ -140,6 +145,8 @@ async fn run_online(
         ListInstruments(args) => admission::list_instruments(client, args, output).await,
         Backlog => backlog::show_backlog(client, output).await,
         Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
+        DeclareDefault { bic } => close_out::declare_default(client, &bic, output).await,
+        RemoveMember { bic } => close_out::remove_member(client, &bic, output).await,
         Reinstate { bic, force } => {
             if !force {
                 admission::check_member_rules(client, &bic).await?;

@@ -124,6 +124,12 @@ impl Book {
         if instruction == TradeInstruction::Cancel && is_submitter && found.is_unmatched {
             records[1 - side].apply_instruction(instruction, version);
         }
+        let is_closed_out = instruction == TradeInstruction::Cancel
+            && !records[1 - side].is_cancel_requested()
+            && self.is_defaulted(trade.to_terms(party).counterparty);
+        if is_closed_out {
+            records[1 - side].apply_instruction(instruction, version);
+        }
         self.records.insert(number, records);
         self.update_trade(found);
 
@@ -139,6 +145,10 @@ impl Book {
             (is_holding != before.is_holding(compute_terms)).then_some(change)
         };
         notices.extend(change.map(|change| build_counterparty_notice(&trade, party, change)));
+        if is_closed_out {
+            let event = || Event::CancelledInDefault { trade: number };
+            notices.extend([trade.buyer, trade.seller].map(|party| (party, event())));
+        }
         let has_effect = match instruction {
             TradeInstruction::Release { .. } => !is_holding,
             TradeInstruction::Dispute => record.is_disputing(compute_terms),

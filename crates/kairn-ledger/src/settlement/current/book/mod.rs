@@ -4,6 +4,7 @@
 mod batch_trades;
 mod closed_trades;
 mod dated_trades;
+mod defaults;
 mod instructions;
 mod links;
 mod opening;
@@ -24,6 +25,7 @@ pub(super) use self::{
 };
 use self::{
     closed_trades::ClosedTrades,
+    defaults::Defaults,
     links::Links,
     opening::Schedule,
     splits::Splits,
@@ -80,6 +82,7 @@ pub(super) struct Book {
     schedule: Schedule,
     links: Links,
     splits: Splits,
+    defaults: Defaults,
 }
 
 impl Book {
@@ -100,6 +103,7 @@ impl Book {
             schedule: Schedule::default(),
             links: Links::default(),
             splits: Splits::default(),
+            defaults: Defaults::default(),
         }
     }
 
@@ -277,11 +281,13 @@ impl Book {
             total.trade_count += 1;
             total.value += u128::from(trade.amount);
         }
+        self.defaults.count_parked_trade(&parked, 1);
         self.parked.insert(trade.number, parked);
     }
 
     fn remove_parked(&mut self, number: TradeNumber) -> Option<ParkedTrade> {
         let parked = self.parked.remove(number)?;
+        self.defaults.count_parked_trade(&parked, -1);
         let trade = parked.submitted.trade;
         for party in [trade.buyer, trade.seller] {
             let total = &mut self.parked_totals[party.to_index()];

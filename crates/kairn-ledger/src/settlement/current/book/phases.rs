@@ -164,7 +164,8 @@ impl Book {
                 (counterparty, submitted.trade.amount),
             );
         }
-        let mut finals = FinalTotals { batch_id: batch.batch_id(), totals };
+        let mut finals =
+            FinalTotals { batch_id: batch.batch_id(), totals, empty_accounts: Vec::new() };
         self.splits.subtract_surplus(&mut finals);
         finals
     }

@@ -6,9 +6,9 @@ use kairn_netting::{
     Parallelism,
     close::{Backlog, BacklogSnapshot, Collector, EligibleTrade, InvalidSnapshot, TradeCopy},
 };
-use kairn_protocol::{TradeNumber, decode, encode_into};
+use kairn_protocol::{MemberId, TradeNumber, decode, encode_into};
 
-use super::{BatchTrades, Book, Links, ParkedTrade, Schedule, Splits, TermsTable};
+use super::{BatchTrades, Book, Defaults, Links, ParkedTrade, Schedule, Splits, TermsTable};
 use crate::{
     book_change::PartyRecords,
     snapshot::{SnapshotReader, SnapshotWriter},
@@ -26,6 +26,7 @@ pub(in crate::settlement::current) struct BookSnapshot {
     cancelled: BTreeSet<TradeNumber>,
     is_available: Vec<bool>,
     is_scan_due: bool,
+    defaulted: BTreeSet<MemberId>,
     terms: TermsTable,
     schedule: Schedule,
     links: Links,
@@ -72,7 +73,12 @@ impl BatchSnapshot {
 
 impl BookSnapshot {
     pub fn write(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
-        writer.write_value(&(self.batches.len(), &self.is_available, self.is_scan_due))?;
+        writer.write_value(&(
+            self.batches.len(),
+            &self.is_available,
+            self.is_scan_due,
+            &self.defaulted,
+        ))?;
         self.batches.iter().try_for_each(|batch| batch.write(writer))?;
         writer.write_value(&self.backlog.header)?;
         let pages = self.backlog.pages.iter().map(|page| (page.get_identity(), page));
@@ -87,7 +93,8 @@ impl BookSnapshot {
     }
 
     pub fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
-        let (batch_count, is_available, is_scan_due): (usize, _, _) = reader.read_value()?;
+        let (batch_count, is_available, is_scan_due, defaulted): (usize, _, _, _) =
+            reader.read_value()?;
         let batches =
             (0..batch_count).map(|_| BatchSnapshot::read(reader)).collect::<io::Result<_>>()?;
         let mut backlog = BacklogSnapshot { header: reader.read_value()?, pages: Vec::new() };
@@ -102,6 +109,7 @@ impl BookSnapshot {
             cancelled,
             is_available,
             is_scan_due,
+            defaulted,
             terms: TermsTable::read_snapshot(reader)?,
             schedule: Schedule::read_snapshot(reader)?,
             links: Links::read_snapshot(reader)?,
@@ -140,6 +148,7 @@ impl BookSnapshot {
             schedule: self.schedule,
             links: self.links,
             splits: self.splits,
+            defaults: Defaults::new(self.defaulted),
         };
         self.parked.iter().for_each(|(_, parked)| book.insert_parked(*parked));
         Ok(book)
@@ -171,6 +180,7 @@ impl Book {
             schedule: self.schedule.clone(),
             links: self.links.clone(),
             splits: self.splits.clone(),
+            defaulted: self.defaults.declared.clone(),
         }
     }
 }
