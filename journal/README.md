@@ -75,6 +75,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The member's outbox](outbox.md)
 - [The member's books under rules 6](books.md)
 - [Several nodes of one member](standby.md)
+- [A standby's lease, and its copies](lease.md)
 - [Event cursors across a restore](cursors.md)
 - [The member API under rules 6](member-api.md)
 - [Limits of the HTTP servers](http-limits.md)

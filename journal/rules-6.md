@@ -128,7 +128,7 @@ and a release's wait for queued rows. Compare-and-swap was rejected because a cl
 
 The active node renews its lease with any control command, and sends an empty one when it has had none for a second. A standby's claim names the last control sequence that it saw, and applies only if that is still the last.
 The standby decides by its own clock how long to wait, counting only time in which the network served. The epoch fences the old node, so safety depends on no clock. A start claims in the same way unless the lease was released or is its own,
-which replaces the guessing from paths and host names (K23). `kairn promote` claims without the condition.
+which replaces the guessing from paths and host names (K23). `kairn promote` claims without the condition. [lease.md](lease.md) says what was built instead of the periodic renewal.
 
 ## The business day
 
@@ -225,4 +225,4 @@ These remain:
 Networks run these rules from their genesis, or from an activation. [replica-rules-6.md](replica-rules-6.md), [outbox.md](outbox.md), [books.md](books.md) and [storage-format-3.md](storage-format-3.md) say where the
 parts differ from this design.
 
-Not built: statement bodies at `CloseFunding`, the lease, the business day and asset servicing. A row with optional terms is rejected.
+Not built: statement bodies at `CloseFunding`, the business day and asset servicing. A row with optional terms is rejected.

@@ -15,4 +15,4 @@ A copy that was taken while the promoted node ran 0.5.0 has no `last-run`, so it
 
 **Cost.** The first start of a promoted node with `standby = true` after the upgrade takes 3 s longer.
 
-**Tests.** `active_node_answers_each_probe_of_one_page` and `standby_on_a_copy_from_release_0_5_0_does_not_take_over` (kairn-member).
+**Tests.** The [lease](../lease.md) has since replaced the probes. `two_identical_copies_that_start_together_take_over_only_if_the_original_has_stopped` and `standby_on_a_copy_from_release_0_5_0_does_not_take_over` (kairn-member).

@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** `queued` means that the network has not acknowledged the trade, so the outbox has the only copy.
 
-**Why it is open.** A second copy needs replication between a member's nodes, which is a feature. The back office can repeat any trade that is not `accepted`, and `kairn queued`
+**Fixed part.** A node with a [link to a standby](../lease.md) copies the trade there before it answers.
+
+**Why it is open.** A member with one node has no second disk. The back office can repeat any trade that is not `accepted`, and `kairn queued`
 lists those of an old node.
 
 **Test.** `test_queued_trade_survives_the_loss_of_the_members_disk` in `tests/known_issues`, which is expected to fail.

@@ -84,9 +84,10 @@ def create_member(network: RoutedNetwork, bic: str, first_port: int) -> None:
         if is_standby:
             config_path.parent.mkdir()
             shutil.copy(network.get_path(primary_node, "key.pem"), config_path.parent)
+        # The recorder chooses the active node itself.
         config_path.write_text(
             f'{COMMON_CONFIG}data_directory = "data"\nstandby = {str(is_standby).lower()}\n'
-            f"[funding]\n{funding}"
+            f"takes_over = false\n[funding]\n{funding}"
             f'[api]\nlisten_address = "127.0.0.1:{first_port + index}"\ntoken_file = "api-token"\n'
         )
         network.start_nodes(node)

@@ -77,6 +77,11 @@ impl Sequences {
             }
             let cause = "its payload is of earlier rules, and must be refused";
             require(signed.is_tagged(), ViolationKind::InvalidCommand { signer, cause })?;
+            if is_claim && let Ok(parts) = signed.decode_parts() {
+                let is_expected = parts.expected_sequence.is_none_or(|it| it == highest + 1);
+                let cause = "it claims an epoch whose lease was renewed, and must be rejected";
+                require(is_expected, ViolationKind::InvalidCommand { signer, cause })?;
+            }
         }
         if has_epochs && is_claim {
             let is_first = sequence.is_multiple_of(SEQUENCES_PER_NODE_EPOCH);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_member::{
-    Books, MemberError, MemberNode, RequestStart, Topic, context::Progress,
+    Books, MemberError, MemberNode, RequestStart, StopReach, Topic, context::Progress,
     funding::block_trusted_trades,
 };
 use kairn_protocol::{
@@ -322,13 +322,15 @@ pub(super) async fn set_funding(
         ApiError::outcome_unknown(if setting.is_enabled {
             "the network has not recorded the resumption yet; repeat the request"
         } else {
-            "this node has stopped funding, but the network has not recorded that yet, so a node \
-             with another disk would fund; repeat the request until it succeeds"
+            describe_unconfirmed_stop(node.context().funding_switch.get_stop_reach())
         })
     })?;
     result.map_err(|error| match error {
         MemberError::RequestSuperseded | MemberError::StaleOrderToken => error.into(),
         // The setting may have applied before the failure, such as a takeover.
+        error if !setting.is_enabled => {
+            ApiError::outcome_unknown(format!("the stop may NOT be in effect: {error}"))
+        }
         error => ApiError::outcome_unknown(error),
     })?;
     // Lets the books catch up, so that the caller's next read shows that funding has resumed.
@@ -337,15 +339,34 @@ pub(super) async fn set_funding(
     Ok(Json(setting))
 }
 
+fn describe_unconfirmed_stop(reach: StopReach) -> &'static str {
+    match reach {
+        StopReach::ThisNode => {
+            "the stop is NOT in effect: it has reached neither the ledger nor a standby. This node has \
+             stopped funding, but another one that takes over will fund; repeat the request, at \
+             whichever node is active, until it succeeds"
+        }
+        StopReach::BothNodes => {
+            "the stop has not reached the ledger yet. This node and its peer have stored it, and answer \
+             no further funding call, but an earlier answer can still be drawn; repeat the request \
+             until it succeeds"
+        }
+        StopReach::Ledger => {
+            "the ledger has the stop, but a batch whose funding had closed may still debit the member; \
+             repeat the request until it succeeds"
+        }
+    }
+}
+
 /// Stops funding while the node waits for the cluster, which gives an unknown outcome. `Ok` means that
 /// the node has just started, and nothing changed.
 async fn stop_early(state: &ApiState, start: RequestStart) -> Result<(), ApiError> {
     state.host.order.record_request(Topic::FundingSwitch { is_enabled: false }, &start)?;
     match state.host.early_stop.request_stop().await.map_err(ApiError::outcome_unknown)? {
-        true => Err(ApiError::outcome_unknown(
-            "this node is waiting for the cluster. It will answer no funding call, but the network has \
-             not recorded the stop; repeat the request at the active node until it succeeds",
-        )),
+        true => Err(ApiError::outcome_unknown(format!(
+            "this node is waiting for the cluster, and {}",
+            describe_unconfirmed_stop(StopReach::ThisNode)
+        ))),
         false => Ok(()),
     }
 }

@@ -123,6 +123,13 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         "Trades rolled in the last batch because the member did not cover them. The projected \
          funding shows what is missing.",
     );
+    if let Some(cause) = node.context().outbox.get_peer_failure() {
+        let message = format!(
+            "Queued trades and a stop of funding have no second copy, because the node at peer.address \
+             stores none: {cause}."
+        );
+        report(true, false, "peer_unreachable", &message);
+    }
     let outbox = node.get_outbox_status();
     if let Some(delay @ (Delay::Window | Delay::Books | Delay::Network(SubmitDelay::Refused(_)))) =
         outbox.delay

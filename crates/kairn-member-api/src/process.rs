@@ -16,7 +16,7 @@ use crate::{
     state::{ApiState, RotationReply},
 };
 use kairn_member::{
-    MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions, RequestStart, Topic,
+    MemberConfig, MemberError, MemberNode, NodeConfig, PeerConfig, RequestStart, Topic,
     continuity::wait_for_identity,
     legacy::{can_have_padded_ids, find_last_padded_date},
 };
@@ -196,13 +196,10 @@ impl Process<'_> {
             data_directory: self.config.data_directory.clone(),
             funding: self.config.funding.clone(),
             funding_rule: None,
-        };
-        let options = NodeOptions {
-            is_standby: self.config.standby,
-            holds_conflicts: self.config.holds_conflicts,
+            peer: self.config.peer.as_ref().map(PeerConfig::to_setup),
         };
         let node = MemberNode::start_in_process(
-            (config, options),
+            (config, self.config.to_options()),
             key,
             self.environment.clone(),
             connector,

@@ -42,6 +42,7 @@ const STALE_NAMES_REASON: &str = "the node does not know the row's BIC or ISIN, 
     so the row is not queued; check it, and submit it again";
 const UNKNOWN_HOLD_REASON: &str = "trade_id was already accepted with other terms, and the node has not yet read \
     whether that trade is held; submit the row again";
+const QUEUED_HOLD_REASON: &str = "the hold is not in effect until the network has the row";
 /// A response with up to this many results takes under 0.1 ms, and stays on the request's thread.
 const MAX_INLINE_ROWS: usize = 100;
 const CONFLICT: Option<TradeAck> = Some(TradeAck::Rejected(TradeRejection::ConflictingTerms));
@@ -112,7 +113,7 @@ pub(super) async fn submit_trades(
     }
     // The header is sent now, and tells the caller that its next request cannot overtake this one.
     let chunks = async move {
-        let mut answers = wait_for_answers(&outbox, submission, deadline).await;
+        let mut answers = wait_for_answers(&outbox, &rows.valid_rows, submission, deadline).await;
         if holds_conflicts && answers.progress.acks.contains(&CONFLICT) {
             answers.is_hold_unknown =
                 mark_held_conflicts(&state, &rows.valid_rows, &mut answers.progress.acks, deadline)
@@ -146,6 +147,7 @@ fn describe_delay(outbox: &Outbox) -> String {
 
 async fn wait_for_answers(
     outbox: &Arc<Outbox>,
+    rows: &[NewRow],
     mut submission: Submission,
     deadline: Instant,
 ) -> Answers {
@@ -153,8 +155,14 @@ async fn wait_for_answers(
     let is_queued = !matches!(answered, Ok(Ok(())))
         && outbox.flush_queued_trades().await.is_ok()
         && outbox.check_active().is_ok();
+    let is_copied = if is_queued { outbox.copy_queued_rows(rows).await } else { Vec::new() };
     let queue_reason = is_queued.then(|| describe_delay(outbox));
-    Answers { progress: submission.into_progress(), queue_reason, is_hold_unknown: false }
+    Answers {
+        progress: submission.into_progress(),
+        queue_reason,
+        is_copied,
+        is_hold_unknown: false,
+    }
 }
 
 /// Only the member's stream says whether a conflicting row has held the counterparty's trade. This replaces the
@@ -198,6 +206,8 @@ struct Answers {
     progress: SubmissionProgress,
     /// Set if the unanswered trades are on disk, and this node will send them.
     queue_reason: Option<String>,
+    /// With `queue_reason`: for each row, whether the member's other node has it too.
+    is_copied: Vec<bool>,
     /// See [`mark_held_conflicts`].
     is_hold_unknown: bool,
 }
@@ -205,7 +215,7 @@ struct Answers {
 impl Answers {
     fn describe_row(
         &self,
-        NewRow { trade, .. }: &NewRow,
+        NewRow { trade, is_held, .. }: &NewRow,
         index: usize,
         today: TradeDate,
     ) -> TradeResult {
@@ -224,6 +234,9 @@ impl Answers {
             }
             Some(TradeAck::Rejected(rejection)) => (Rejected, None, Some(rejection.to_string())),
             None => match (&self.progress.rejection, &self.queue_reason) {
+                (None, Some(reason)) if *is_held => {
+                    (Queued, None, Some(format!("{reason}; {QUEUED_HOLD_REASON}")))
+                }
                 (None, Some(reason)) => (Queued, None, Some(reason.clone())),
                 (rejection, _) => (Unknown, None, rejection.as_ref().map(ToString::to_string)),
             },
@@ -236,6 +249,7 @@ impl Answers {
             reason,
             is_counterparty_trade_held: ack
                 == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld)),
+            copy_count: (status == Queued).then(|| 1 + u8::from(self.is_copied[index])),
         }
     }
 }
@@ -252,5 +266,6 @@ fn describe_invalid_row(row: &InvalidRow, are_names_stale: bool) -> TradeResult 
         trade_number: None,
         reason: Some(reason.to_owned()),
         is_counterparty_trade_held: false,
+        copy_count: None,
     }
 }

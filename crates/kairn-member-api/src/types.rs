@@ -269,6 +269,10 @@ pub struct TradeResult {
     /// holds that trade until it releases it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_counterparty_trade_held: bool,
+    /// For a `queued` trade: on how many of the member's nodes it is on disk. With 1, a standby that
+    /// takes over does not know of the trade, or of its `hold`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_count: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

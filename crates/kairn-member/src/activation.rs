@@ -7,11 +7,8 @@ use kairn_protocol::{Capability, Command, MemberId, Rules};
 use parking_lot::Mutex;
 
 use crate::{
-    MemberError,
-    context::Context,
-    continuity::retry_query,
-    disk::Disk,
-    role::{NodeRole, find_start_role},
+    MemberError, context::Context, continuity::retry_query, disk::Disk, role::find_start_role,
+    role_state::NodeRole,
 };
 
 /// The newest rules whose events the books can follow.

@@ -30,8 +30,10 @@ impl Context {
         version: RequestVersion,
     ) -> Result<CommandRequest, Rejection> {
         let (history_epoch, version) = (Some(self.history_epoch), Some(version));
-        let mut request =
-            CommandRequest::new(command, &CommandFields { history_epoch, version, request_key })?;
+        let mut request = CommandRequest::new(
+            command,
+            &CommandFields { history_epoch, version, request_key, ..CommandFields::default() },
+        )?;
         request.is_evidence = matches!(command, Command::ReportFundingEnabled { .. });
         Ok(request)
     }

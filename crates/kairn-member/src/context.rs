@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicUsize};
 
 use kairn_client::{Client, DirectoryCache};
 use kairn_outbox::RequestOrder;
-use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
+use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId, RequestVersion};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
 
@@ -15,7 +15,7 @@ use crate::{
     funding::FundingSwitch,
     metrics::Metrics,
     outbox::Outbox,
-    role::{NodeRole, SharedRole},
+    role_state::{NodeRole, SharedRole},
 };
 
 /// About a millisecond.
@@ -93,7 +93,14 @@ pub struct Context {
 impl Context {
     pub fn is_funding_enabled(&self) -> bool {
         let progress = *self.progress.borrow();
-        self.funding_switch.is_enabled(&progress)
+        progress.is_funding_enabled
+            && progress.switch_sequence >= self.funding_switch.stop_version.borrow().0
+    }
+
+    /// Returns the version of the local stop of funding, or 0 if the books show that setting or a later one.
+    pub(crate) fn get_unrecorded_stop(&self) -> RequestVersion {
+        let version = *self.funding_switch.stop_version.borrow();
+        if version.0 > self.progress.borrow().switch_sequence { version } else { RequestVersion(0) }
     }
 
     /// Returns whether the node is active, and its books show all that earlier processes did.

@@ -13,9 +13,6 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{MemberError, archive::StatementCache};
 
-/// The length of a UUID as text.
-const BOOT_ID_BYTES: usize = 36;
-
 /// A file that holds one value, with its path relative to the data directory.
 pub struct ValueFile {
     pub path: PathBuf,
@@ -86,20 +83,6 @@ impl Disk {
         let path = std::path::absolute(&self.directory).unwrap_or_else(|_| self.directory.clone());
         let parts = (machine_id.ok().flatten(), path.as_os_str().as_encoded_bytes());
         Digest::hash_value("kairn member location", &parts)
-    }
-
-    /// Like [`Self::compute_location_digest`], but it also differs on a clone of the machine, in another
-    /// container, and after a reboot.
-    pub fn compute_boot_digest(&self) -> Digest {
-        let (file_system, mut boot_id) = (&self.environment.file_system, vec![0; BOOT_ID_BYTES]);
-        // A file of procfs has the length 0, so `read_file` would return nothing.
-        let boot_id = file_system
-            .open_file_read_only(Path::new("/proc/sys/kernel/random/boot_id"))
-            .and_then(|file| file.read_exact_at(&mut boot_id, 0))
-            .map(|()| boot_id);
-        let host_name = file_system.read_file(Path::new("/etc/hostname"));
-        let parts = (self.compute_location_digest(), boot_id.ok(), host_name.ok().flatten());
-        Digest::hash_value("kairn member boot", &parts)
     }
 
     pub fn read<T: DeserializeOwned>(&self, file: &ValueFile) -> Result<Option<T>, MemberError> {

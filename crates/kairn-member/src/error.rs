@@ -34,8 +34,8 @@ pub enum MemberError {
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(
-        "another node of this member has taken over, with node epoch {active_epoch}, and this one signs \
-         nothing: repeat unanswered requests and queued trades at the active node"
+        "another node of this member has taken over, with node epoch {active_epoch}, and this one no \
+         longer acts: repeat unanswered requests and queued trades at the active node"
     )]
     Superseded { active_epoch: NodeEpoch },
     #[error(
@@ -57,6 +57,8 @@ pub enum MemberError {
     Storage(Arc<StorageError>),
     #[error("the API failed: {0}")]
     Api(String),
+    #[error("cannot listen on peer.listen_address: {0}")]
+    PeerListener(String),
     #[error("cannot write the next key: {0}")]
     KeyFile(String),
     #[error("{0}")]

@@ -17,7 +17,7 @@ use crate::{
     context::{Context, Progress},
     continuity::{find_current_index, find_signer_change},
     finality_reports::VerificationSender,
-    liveness::record_probes,
+    lease::record_lease_commands,
     outbox::adopt_expired_rows,
     rebuild::Rebuilder,
     received_trades::ReceivedTrades,
@@ -115,7 +115,7 @@ pub(crate) async fn consume_events(
             "the checkpoint at log index {} is ahead of the books at {cursor}",
             progress.checkpoint_cursor
         );
-        record_probes(context, &recorded);
+        record_lease_commands(context, &recorded);
         if has_epoch_changed {
             context.role.check_requested.notify_one();
         }
@@ -152,6 +152,10 @@ pub(crate) async fn consume_events(
         find_current_index(context).await?;
         let end_index = context.identity.lock().log_index;
         received_trades.check_survival(&context.client, context.member, end_index).await?;
+        if !is_signer_change {
+            // A page that the check has read ends the replica's back-off.
+            context.client.ban_replica(replica);
+        }
         let replicas = context.client.list_replicas();
         let failed_count = replicas.iter().filter(|it| failed_replicas.contains(&it.id)).count();
         // A majority is right, so the checkpoint is wrong. Before the first statement there is none,

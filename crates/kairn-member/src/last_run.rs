@@ -14,7 +14,7 @@ use crate::{
 struct LastRun {
     history_epoch: HistoryEpochId,
     node_epoch: NodeEpoch,
-    /// See [`Disk::compute_boot_digest`].
+    /// Only release 0.6.0 reads it.
     location: Digest,
     /// Answers do not wait for the disk, so only an orderly stop leaves all of them in the outbox.
     has_stored_answers: bool,
@@ -50,11 +50,10 @@ pub(crate) async fn check_last_run(context: &Context) -> Result<(), MemberError>
 pub(crate) async fn begin_run(context: &Context, node_epoch: NodeEpoch) -> Result<(), MemberError> {
     let history_epoch = context.history_epoch;
     let store = move |disk: &Disk| {
-        let location = disk.compute_boot_digest();
         let run = LastRun {
             history_epoch,
             node_epoch,
-            location,
+            location: Digest::ZERO,
             has_stored_answers: false,
             has_ended: false,
         };
@@ -72,16 +71,6 @@ pub(crate) async fn has_run_ended(
     let run: Option<LastRun> = context.disk.run(|disk| disk.read(&get_run_file())).await?;
     let expected = (context.history_epoch, node_epoch);
     Ok(run.is_some_and(|it| it.has_ended && (it.history_epoch, it.node_epoch) == expected))
-}
-
-/// Returns whether the directory was last active at another path, on another machine or in another boot. That
-/// counts as true if it has no record of a run.
-pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, MemberError> {
-    let compare = |disk: &Disk| {
-        let run = disk.read::<LastRun>(&get_run_file())?;
-        Ok(run.is_none_or(|run| run.location != disk.compute_boot_digest()))
-    };
-    context.disk.run(compare).await
 }
 
 /// Stores the outbox. The node's tasks must have ended.

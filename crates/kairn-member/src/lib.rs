@@ -27,21 +27,24 @@ pub mod funding;
 mod host;
 mod instructions;
 mod last_run;
+mod lease;
 pub mod legacy;
-mod liveness;
 mod metrics;
 mod node;
 pub mod outbox;
+mod peer;
 mod rebuild;
 mod received_trades;
 mod remote_checkpoint;
-pub mod role;
+mod role;
+pub mod role_state;
 pub mod statement;
+mod takeover;
 
-pub use config::{ApiConfig, MemberConfig};
+pub use config::{ApiConfig, MemberConfig, PeerConfig};
 pub use confirmed_page::read_confirmed_page;
 pub use error::{MemberError, Rollback};
-pub use funding::{FundingDecision, FundingPolicy, FundingRule};
+pub use funding::{FundingDecision, FundingPolicy, FundingRule, StopReach};
 pub use host::{NodeHost, TradeIntake};
 pub use instructions::{InstructedTrade, MAX_KEYED_INSTRUCTIONS};
 pub use kairn_books as books;
@@ -56,7 +59,8 @@ pub use kairn_outbox::{
 };
 pub use node::{MemberNode, NodeConfig, NodeOptions};
 pub use outbox::{Delay, MAX_QUEUED_TRADES, Outbox, OutboxStatus};
-pub use role::NodeRole;
+pub use peer::PeerSetup;
+pub use role_state::NodeRole;
 pub use statement::{
     VerificationError, VerificationReport, verify_daily_statement, verify_statement_file,
 };

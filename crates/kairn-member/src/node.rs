@@ -1,18 +1,18 @@
 //! Starts a member node's tasks, and is the handle on them.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
-use kairn_outbox::{NewRow, NewTrade, RequestOrder, RequestStart, Submission};
+use kairn_outbox::{NewRow, NewTrade, OutboxState, RequestOrder, RequestStart, Submission};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    BatchId, Command, Genesis, HistoryEpoch, Instruction, InstructionOutcome, MemberId, NetworkId,
-    NodeEpoch, Principal, Receipt, RequestKey, Rules, SecretKey,
+    BatchId, Command, Genesis, HistoryEpoch, HistoryEpochId, Instruction, InstructionOutcome,
+    MemberId, NetworkId, NodeEpoch, Principal, Receipt, RequestKey, Rules, SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, mpsc, oneshot, watch},
+    sync::{Notify, RwLock, mpsc, watch},
     task::JoinSet,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -32,13 +32,19 @@ use crate::{
     funding::{Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
     host::{OpenIntake, store_names, store_new_names},
     last_run::{check_last_run, end_run},
+    lease::answer_renewal_requests,
     legacy::{check_directory_age, release_matched_holds},
-    liveness::answer_probes,
     metrics::Metrics,
     outbox::{Outbox, compare_rows_with_books, send_commands, watch_delays},
+    peer::{PeerLink, PeerSetup, copy_to_peer, serve_peer},
     remote_checkpoint::restore_checkpoint,
-    role::{NodeRole, PromotionRequest, RoleManager},
+    role::{PromotionRequest, RoleManager, promote_node},
+    role_state::NodeRole,
+    takeover::take_over_on_expiry,
 };
+
+/// A takeover then takes less than the default interval between batches.
+pub(crate) const DEFAULT_LEASE_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -46,20 +52,29 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     pub funding: FundingPolicy,
     pub funding_rule: Option<FundingRule>,
+    /// The link to the member's other node.
+    pub peer: Option<PeerSetup>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeOptions {
-    /// Whether the node waits for [`MemberNode::promote`]. Once promoted, it stays active across
+    /// Whether the node starts as a standby. Once it has taken over, it stays active across
     /// restarts until another node takes over.
     pub is_standby: bool,
     /// Whether a submission whose terms conflict with the counterparty's holds that party's trade.
     pub holds_conflicts: bool,
+    /// While it is not active, the node takes over from one that has signed nothing for this long. With `None`, only
+    /// [`MemberNode::promote`] makes it active.
+    pub lease_timeout: Option<Duration>,
 }
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self { is_standby: false, holds_conflicts: true }
+        Self {
+            is_standby: false,
+            holds_conflicts: true,
+            lease_timeout: Some(DEFAULT_LEASE_TIMEOUT),
+        }
     }
 }
 
@@ -121,7 +136,18 @@ impl MemberNode {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
         let genesis = config.network.genesis.clone();
         disk.run(move |disk| check_directory_age(disk, &genesis)).await?;
-        let client = Client::new(&config.network, key, environment, connector);
+        let link_peer = |outbox: &Outbox, history_epoch: HistoryEpochId| {
+            let Some(peer) = config.peer.as_ref().filter(|_| outbox.peer.get().is_none()) else {
+                return;
+            };
+            let channel = connector.create_channel(&peer.address, key.public_key());
+            outbox
+                .peer
+                .get_or_init(|| PeerLink::new(environment.generate_u64(), history_epoch, channel));
+            outbox.update(OutboxState::enable_copies);
+        };
+        let client =
+            Client::new(&config.network, key.clone(), environment.clone(), connector.clone());
         let stored_intake = match host {
             Some(host) => {
                 let settings = (&*config.network.genesis.currency, options.is_standby);
@@ -129,6 +155,7 @@ impl MemberNode {
             }
             None => None,
         };
+        stored_intake.iter().for_each(|(intake, epoch)| link_peer(&intake.outbox, *epoch));
         let mut identity = wait_for_identity(&client).await?;
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));
@@ -159,6 +186,7 @@ impl MemberNode {
             Some(intake) => intake.outbox.clone(),
             None => Outbox::open(&disk, &client, member, order.clone()).await?,
         };
+        link_peer(&outbox, history_epoch);
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
         let mut checkpoint = checkpoint.filter(|checkpoint| !outbox.is_older_than(checkpoint));
@@ -214,6 +242,14 @@ impl MemberNode {
             intake.iter().for_each(|intake| intake.replace_directory(context.directory.clone()));
             tasks.spawn(store_new_names(context.clone(), store_names(&context).await?));
         }
+        // An address that is in use must fail the start before it claims an epoch.
+        let peer_listener = config.peer.as_ref().map(|peer| (peer.create_listener)()).transpose();
+        let peer_listener =
+            peer_listener.map_err(|it| MemberError::PeerListener(it.to_string()))?;
+        if peer_listener.is_some() {
+            let next_sequence = retry_query(|| context.client.get_trade_sequence()).await?;
+            context.outbox.update(|state| state.skip_groups(next_sequence - 1));
+        }
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
         let early_stop_keys = match host {
             Some(host) => host.early_stop.transfer_stop(&context).await?,
@@ -232,6 +268,13 @@ impl MemberNode {
         tasks.spawn(funder.run());
         let (promotions, promotion_receiver) = mpsc::channel(1);
         tasks.spawn(role_manager.run(promotion_receiver));
+        if let Some(timeout) = options.lease_timeout {
+            tasks.spawn(take_over_on_expiry(context.clone(), promotions.clone(), timeout));
+        }
+        if let Some(listener) = peer_listener {
+            tasks.spawn(serve_peer(context.clone(), listener));
+            tasks.spawn(copy_to_peer(context.clone()));
+        }
         let genesis_rules = Rules::new(config.network.genesis.rules_version);
         tasks.spawn(send_policy_commands(context.clone(), genesis_rules, early_stop_keys));
         tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
@@ -330,14 +373,7 @@ impl MemberNode {
 
     /// Like [`Self::promote`]. It fails if another node has been promoted since `start`.
     pub async fn request_promotion(&self, start: RequestStart) -> Result<NodeEpoch, MemberError> {
-        let (reply, receiver) = oneshot::channel();
-        self.0
-            .promotions
-            .send(PromotionRequest { start, reply })
-            .await
-            .map_err(|_| MemberError::Stopped)?;
-        let epoch = receiver.await.map_err(|_| MemberError::Stopped)??;
-        invalidate_discarded_stops(&self.0.context).await.map(|()| epoch)
+        promote_node(&self.0.context, &self.0.promotions, start, None).await
     }
 
     /// Asks the cluster for its history epochs, oldest first; see [`kairn_protocol::is_in_history`].
@@ -501,7 +537,7 @@ async fn send_policy_commands(
         send_early_stops(&context, early_stop_keys),
         context.funding_switch.send_stops(&context),
         discarded_stops,
-        answer_probes(&context),
+        answer_renewal_requests(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),
         watch_delays(&context),

@@ -3,16 +3,16 @@
 //! The ledger accepts commands of one epoch per member. Each start of the active node, and each
 //! promotion, claims the next epoch, which invalidates whatever other processes have signed or will sign.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kairn_outbox::{OutboxState, RequestStart, Signer};
 use kairn_protocol::{
-    Command, CommandFields, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal,
-    Rejection, SignedCommand,
+    Command, CommandFields, Digest, NodeEpoch, NodeId, NodeView, Outcome, Principal, Rejection,
+    SignedCommand,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{Notify, mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
     time::Instant,
 };
 
@@ -21,62 +21,35 @@ use crate::{
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity},
     disk::{Disk, ValueFile},
-    last_run::{begin_run, has_location_changed, has_run_ended},
-    liveness::probe_active_node,
+    funding::invalidate_discarded_stops,
+    last_run::{begin_run, has_run_ended},
+    lease::{LeaseState, request_renewal},
+    role_state::{NodeRole, RoleState},
 };
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum NodeRole {
-    /// The node submits trades and commands, and answers funding calls.
-    Active,
-    /// The node keeps its books current, and signs nothing.
-    #[default]
-    Standby,
-    /// Like `Standby`, for a node that was active until another took over.
-    Superseded,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RoleState {
-    pub role: NodeRole,
-    /// The member's active epoch, which is 0 until a node has been active.
-    pub epoch: NodeEpoch,
-    /// No command of an earlier epoch is after this log index.
-    pub claim_index: LogIndex,
-}
-
-impl RoleState {
-    pub fn check_active(&self) -> Result<(), MemberError> {
-        match self.role {
-            NodeRole::Active => Ok(()),
-            NodeRole::Standby => Err(MemberError::Standby),
-            NodeRole::Superseded => Err(MemberError::Superseded { active_epoch: self.epoch }),
-        }
-    }
-}
-
-#[derive(Default)]
-pub struct SharedRole {
-    pub state: watch::Sender<RoleState>,
-    /// Notified at each sign that the history epoch or the node epoch has changed.
-    pub check_requested: Notify,
-    /// The sequences of the probes in the stream that have no reply yet; see [`crate::liveness`].
-    pub probe_sequences: watch::Sender<Vec<u64>>,
-}
-
-impl SharedRole {
-    pub fn get_state(&self) -> RoleState {
-        *self.state.borrow()
-    }
-
-    pub fn check_active(&self) -> Result<(), MemberError> {
-        self.get_state().check_active()
-    }
-}
+/// How long a starting node waits for another process to renew the lease of its directory.
+const START_RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct PromotionRequest {
-    pub start: RequestStart,
-    pub reply: oneshot::Sender<Result<NodeEpoch, MemberError>>,
+    start: RequestStart,
+    /// See [`CommandFields::expected_sequence`].
+    expected_sequence: Option<u64>,
+    reply: oneshot::Sender<Result<NodeEpoch, MemberError>>,
+}
+
+/// Has the [`RoleManager`] of `promotions` make this node active, and returns the member's active epoch. With
+/// `expected_sequence`, the role stays if a command has used that sequence.
+pub(crate) async fn promote_node(
+    context: &Context,
+    promotions: &mpsc::Sender<PromotionRequest>,
+    start: RequestStart,
+    expected_sequence: Option<u64>,
+) -> Result<NodeEpoch, MemberError> {
+    let (reply, receiver) = oneshot::channel();
+    let request = PromotionRequest { start, expected_sequence, reply };
+    promotions.send(request).await.map_err(|_| MemberError::Stopped)?;
+    let epoch = receiver.await.map_err(|_| MemberError::Stopped)??;
+    invalidate_discarded_stops(context).await.map(|()| epoch)
 }
 
 /// The last decision about this data directory.
@@ -129,7 +102,7 @@ pub(crate) fn expects_active_role(disk: &Disk, is_standby: bool) -> Result<bool,
     Ok(matches!(stored, Some(StoredRole::Active { is_promoted, .. }) if is_promoted || !is_standby))
 }
 
-/// The only writer of [`SharedRole::state`].
+/// The only writer of [`crate::role_state::SharedRole::state`].
 pub struct RoleManager {
     context: Arc<Context>,
     stored: Option<StoredRole>,
@@ -143,25 +116,28 @@ impl RoleManager {
         loop {
             let view = manager.get_view().await?;
             match decide_start_role(stored, is_standby, &view) {
-                NodeRole::Active if is_standby && manager.is_original_running().await? => {
-                    // The directory is now a standby's, also once the original has stopped.
-                    manager.stored = None;
-                    manager.context.disk.run(|disk| disk.remove(&get_role_file())).await?;
-                    manager.deactivate(NodeRole::Standby, view.epoch).await?;
+                // The files cannot tell a copy of a promoted node's directory from that node after a crash.
+                NodeRole::Active
+                    if is_standby && !has_run_ended(&manager.context, view.epoch).await? =>
+                {
+                    match request_renewal(&manager.context, START_RENEWAL_TIMEOUT, false).await? {
+                        LeaseState::Renewed => {
+                            // The directory is now a standby's, also once the original has stopped.
+                            manager.replace_stored_role(None).await?;
+                            manager.deactivate(NodeRole::Standby, view.epoch).await?;
+                        }
+                        LeaseState::Expired { next_sequence }
+                            if manager.activate(view, false, Some(next_sequence)).await? => {}
+                        LeaseState::Expired { .. } | LeaseState::Unknown => continue,
+                    }
                 }
                 // The claim of a previous process on this directory may have been in flight.
-                NodeRole::Active if !manager.activate(view, false).await? => continue,
+                NodeRole::Active if !manager.activate(view, false, None).await? => continue,
                 NodeRole::Active => {}
                 role => manager.deactivate(role, view.epoch).await?,
             }
             return Ok(manager);
         }
-    }
-
-    /// Returns whether this directory is a copy of that of a node which still runs. Its files alone
-    /// cannot tell that from a node that was moved or restored.
-    async fn is_original_running(&self) -> Result<bool, MemberError> {
-        Ok(has_location_changed(&self.context).await? && probe_active_node(&self.context).await?)
     }
 
     pub async fn run(
@@ -175,7 +151,7 @@ impl RoleManager {
                 () = self.context.role.check_requested.notified() => None,
             };
             let result = self.update_role(promotion.as_ref()).await?;
-            if promotion.is_some() && result.is_ok() {
+            if promotion.is_some() && result.is_ok() && self.context.role.check_active().is_ok() {
                 self.context.confirm_known_results();
             }
             promotion.map(|request| request.reply.send(result));
@@ -200,6 +176,16 @@ impl RoleManager {
                 self.deactivate(role, view.epoch).await?;
                 continue;
             }
+            if let Some(sequence) = promotion.and_then(|it| it.expected_sequence) {
+                let stored = self.stored;
+                if !is_active
+                    && NodeEpoch::from_sequence(sequence) == view.epoch
+                    && !self.activate(view, true, Some(sequence)).await?
+                {
+                    self.replace_stored_role(stored).await?;
+                }
+                return Ok(Ok(self.context.role.get_state().epoch));
+            }
             let is_claim_due = match promotion.filter(|it| !it.reply.is_closed()) {
                 Some(PromotionRequest { start, .. }) => {
                     match self.context.order.check_token_in_epoch(start, view.epoch) {
@@ -212,7 +198,7 @@ impl RoleManager {
                 }
                 None => false,
             };
-            if !is_claim_due || self.activate(view, !is_active).await? {
+            if !is_claim_due || self.activate(view, !is_active, None).await? {
                 return Ok(Ok(self.context.role.get_state().epoch));
             }
         }
@@ -223,11 +209,15 @@ impl RoleManager {
         Ok(retry_query(|| client.get_node(*member)).await?)
     }
 
-    async fn store_role(&mut self, role: StoredRole) -> Result<(), MemberError> {
-        if self.stored.replace(role) == Some(role) {
+    async fn replace_stored_role(&mut self, role: Option<StoredRole>) -> Result<(), MemberError> {
+        if std::mem::replace(&mut self.stored, role) == role {
             return Ok(());
         }
-        self.context.disk.run(move |disk| disk.write(&get_role_file(), &role)).await
+        let store = move |disk: &Disk| match role {
+            Some(role) => disk.write(&get_role_file(), &role),
+            None => disk.remove(&get_role_file()),
+        };
+        self.context.disk.run(store).await
     }
 
     /// A directory that was superseded keeps its id, so that its older copies count as the active node's
@@ -248,8 +238,14 @@ impl RoleManager {
         self.context.disk.run(choose).await
     }
 
-    /// Claims the epoch after that of `view`. Returns false if another process claimed it first.
-    async fn activate(&mut self, view: NodeView, is_promotion: bool) -> Result<bool, MemberError> {
+    /// Claims the epoch after that of `view`. Returns false if another process claimed it first, or has used
+    /// `expected_sequence`.
+    async fn activate(
+        &mut self,
+        view: NodeView,
+        is_promotion: bool,
+        expected_sequence: Option<u64>,
+    ) -> Result<bool, MemberError> {
         let context = self.context.clone();
         let (node, is_promoted) = match self.stored {
             Some(StoredRole::Active { node, is_promoted, .. }) if !is_promotion => {
@@ -259,6 +255,8 @@ impl RoleManager {
         };
         let previous_epoch = view.epoch;
         let max_predecessor_epoch = match self.stored {
+            // After a crash, the next start must not repeat a takeover without its condition.
+            _ if is_promotion && expected_sequence.is_some() => NodeEpoch(previous_epoch.0 - 1),
             _ if is_promotion => previous_epoch,
             Some(StoredRole::Active { max_predecessor_epoch, .. }) => {
                 max_predecessor_epoch.clamp(previous_epoch, previous_epoch.next())
@@ -266,12 +264,13 @@ impl RoleManager {
             // A lost predecessor's claim of the same epoch may be in flight, and apply first.
             _ => previous_epoch.next(),
         };
-        self.store_role(StoredRole::Active { node, is_promoted, max_predecessor_epoch }).await?;
+        let stored = StoredRole::Active { node, is_promoted, max_predecessor_epoch };
+        self.replace_stored_role(Some(stored)).await?;
         let was_active = context.role.check_active().is_ok();
         let mut state =
             RoleState { role: NodeRole::Active, epoch: previous_epoch.next(), claim_index: 0 };
         context.outbox.update(OutboxState::suspend);
-        if !self.claim_epoch(node, is_promoted, state.epoch).await? {
+        if !self.claim_epoch(node, is_promoted, state.epoch, expected_sequence).await? {
             return Ok(false);
         }
         // Another process may have confirmed requests until this claim, unless its epoch was ours.
@@ -296,12 +295,14 @@ impl RoleManager {
         node: NodeId,
         is_promoted: bool,
         epoch: NodeEpoch,
+        expected_sequence: Option<u64>,
     ) -> Result<bool, MemberError> {
         let Context { client, member, disk, .. } = &*self.context;
         let claim =
             Command::ClaimEpoch { node, is_promoted, nonce: disk.environment.generate_u64() };
         let (signer, sequence) = (Principal::Member(*member), epoch.claim_sequence());
-        let payload = SignedCommand::encode_tagged_payload(&claim, &CommandFields::default());
+        let fields = CommandFields { expected_sequence, ..CommandFields::default() };
+        let payload = SignedCommand::encode_tagged_payload(&claim, &fields);
         let claim = SignedCommand::sign_payload(
             client.network_id(),
             signer,
@@ -310,7 +311,9 @@ impl RoleManager {
             client.key(),
         );
         match client.submit_without_timeout(claim).await? {
-            Outcome::Rejected(Rejection::StaleEpoch { .. }) => Ok(false),
+            Outcome::Rejected(Rejection::StaleEpoch { .. } | Rejection::SequenceReused { .. }) => {
+                Ok(false)
+            }
             Outcome::Rejected(rejection) => Err(rejection.into()),
             Outcome::Applied(_) => Ok(true),
             Outcome::Refused(_) => unreachable!("a Submission retries every refusal"),
@@ -323,7 +326,11 @@ impl RoleManager {
         self.publish_state(state);
         if let Err(error @ MemberError::Superseded { .. }) = state.check_active() {
             tracing::error!(member = %self.context.member, "{error}");
-            self.store_role(StoredRole::Superseded).await?;
+            self.replace_stored_role(Some(StoredRole::Superseded)).await?;
+        }
+        if self.context.outbox.peer.get().is_some() {
+            // The other node gets the stop, which any later request supersedes.
+            return Ok(());
         }
         // The active node controls the switch from here on.
         self.context.funding_switch.discard_local_stop(&self.context).await
@@ -347,6 +354,7 @@ impl RoleManager {
         });
         if let (Err(_), trade_count @ 1..) =
             (state.check_active(), self.context.outbox.read(OutboxState::count_rows))
+            && self.context.outbox.peer.get().is_none()
         {
             tracing::error!(
                 trade_count,

@@ -21,6 +21,7 @@
 
 mod books_window;
 mod control_stream;
+mod copy_state;
 mod effect;
 mod error;
 mod evidence;
@@ -44,5 +45,7 @@ pub use record::{Record, RecordBatch, RecoveredRecords, StoredRow};
 pub use request_order::{OrderToken, RequestOrder, RequestStart, Topic};
 pub use row::{NewRow, NewTrade, list_legacy_trades};
 pub use row_table::RowHandle;
-pub use state::{ExpiredRow, OutboxState, PreparedRows, RowDelay};
+pub use state::{
+    ExpiredRow, OutboxState, PackedCopies, PreparedRows, ReceivedCopies, RowCopies, RowDelay,
+};
 pub use submission::{Submission, SubmissionProgress};

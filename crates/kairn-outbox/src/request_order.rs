@@ -302,6 +302,11 @@ impl RequestOrder {
         self.rejections.lock().has_later_id([id], position)
     }
 
+    /// `id` is a result of [`IdHash::add_date`].
+    pub(crate) fn may_have_rejection(&self, id: u64, after: Position) -> bool {
+        self.rejections.lock().has_later_id([id], after).unwrap_or(true)
+    }
+
     /// Fails if one of `ids` has been rejected since the token of `start`.
     pub(crate) fn check_submission(
         &self,

@@ -33,19 +33,21 @@ impl Admission {
         })
     }
 
-    /// Returns why a new, authentic command of a member's control stream cannot apply yet.
-    pub(super) fn check_control_sequence(&self, command: &PreparedCommand) -> Option<Refusal> {
+    /// Returns why a new, authentic command of a member's control stream does not consume its sequence.
+    pub(super) fn check_control_sequence(&self, command: &PreparedCommand) -> Option<Outcome> {
         let (sequence, next_sequence) =
             (command.signed.sequence, self.get_next_sequence(command.signed.signer));
         if !command.signed.is_tagged() {
             // A node of earlier rules can decode this, and keeps its rows.
-            Some(Refusal::Overloaded)
-        } else if sequence == next_sequence
-            || matches!(command.get_command(), Some(Command::ClaimEpoch { .. }))
-        {
+            Some(Outcome::Refused(Refusal::Overloaded))
+        } else if matches!(command.get_command(), Some(Command::ClaimEpoch { .. })) {
+            let expected_sequence = command.signed.decode_parts().ok()?.expected_sequence?;
+            (expected_sequence != next_sequence)
+                .then_some(Outcome::Rejected(Rejection::SequenceReused { next_sequence }))
+        } else if sequence == next_sequence {
             None
         } else {
-            Some(Refusal::OutOfOrder { next_sequence })
+            Some(Outcome::Refused(Refusal::OutOfOrder { next_sequence }))
         }
     }
 

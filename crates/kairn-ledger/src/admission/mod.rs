@@ -246,9 +246,7 @@ impl Admission {
                     }
                 }
             }
-            Ok(None) if ordered_member.is_some() => {
-                self.check_control_sequence(&command).map(Outcome::Refused)
-            }
+            Ok(None) if ordered_member.is_some() => self.check_control_sequence(&command),
             Ok(None) => self.decide_refusal(&command, index).map(Outcome::Refused),
         };
         if let Some(outcome) = unrecorded_outcome {

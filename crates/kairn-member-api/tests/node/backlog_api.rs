@@ -132,6 +132,7 @@ async fn fill_outbox(fixture: &ProcessFixture, config: &MemberConfig) {
     let key = load_key(&config.key_file).unwrap();
     let connector = Arc::new(TlsConnector::new(fixture.network.compute_network_id(), &key));
     let config = NodeConfig {
+        peer: None,
         network: fixture.network.clone(),
         data_directory: config.data_directory.clone(),
         funding: UNLIMITED_FUNDING,

@@ -381,30 +381,6 @@ async fn standby_on_a_copy_of_a_promoted_directory_takes_over_only_if_the_origin
 }
 
 #[tokio::test(start_paused = true)]
-async fn active_node_answers_each_probe_of_one_page() {
-    let mut fixture = Fixture::start(10, create_parameters()).await;
-    let disk = MemoryFileSystem::new(9);
-    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
-    promoted.promote().await.unwrap();
-    wait_for_batches(&promoted, 1).await;
-    let (client, probe) = (fixture.connect(&get_bic(BUYER)), Command::Authorise(Vec::new()));
-    fixture.cluster.network.set_host_isolated("standby", true);
-    sleep(BATCH_INTERVAL).await;
-    let next_sequence = client.get_identity().await.unwrap().next_sequence;
-    let sequences = [next_sequence, next_sequence + 1];
-    for sequence in sequences {
-        client.execute_with_sequence(&probe, sequence).await.unwrap();
-    }
-    sleep(30 * BATCH_INTERVAL).await;
-    fixture.cluster.network.set_host_isolated("standby", false);
-    sleep(30 * BATCH_INTERVAL).await;
-    for sequence in sequences {
-        let key = RequestKey::new(format!("\0probe {sequence}").as_bytes(), &probe).key;
-        assert!(client.get_request(key).await.unwrap().is_some(), "no reply to {sequence}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn standby_on_a_copy_from_release_0_5_0_does_not_take_over() {
     let mut fixture = Fixture::start(10, create_parameters()).await;
     let disk = MemoryFileSystem::new(9);
@@ -417,36 +393,29 @@ async fn standby_on_a_copy_from_release_0_5_0_does_not_take_over() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn standby_on_a_clone_of_the_machine_takes_over_only_if_the_original_has_stopped() {
-    for path in ["/proc/sys/kernel/random/boot_id", "/etc/hostname"].map(std::path::Path::new) {
-        let write_id = |disk: MemoryFileSystem, digit: u8| {
-            disk.create_directory(path.parent().unwrap()).unwrap();
-            disk.replace_file(path, &[digit; 36]).unwrap();
-            disk
-        };
+async fn two_identical_copies_that_start_together_take_over_only_if_the_original_has_stopped() {
+    for is_original_running in [true, false] {
         let mut fixture = Fixture::start(10, create_parameters()).await;
-        let disk = write_id(MemoryFileSystem::new(9), b'1');
+        let disk = MemoryFileSystem::new(9);
         let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
         promoted.promote().await.unwrap();
-        let [clone_disk, rebooted_disk] = [b'2', b'3'].map(|it| write_id(disk.clone_image(), it));
-        let clone = start_standby(&mut fixture, &clone_disk, UNLIMITED_FUNDING).await;
-        assert_eq!((promoted.role(), clone.role()), (NodeRole::Active, NodeRole::Standby));
-
-        tokio::join!(promoted.shut_down(), clone.shut_down());
-        let rebooted = start_standby(&mut fixture, &rebooted_disk, UNLIMITED_FUNDING).await;
-        assert_eq!(rebooted.role(), NodeRole::Active);
+        let options = NodeOptions { is_standby: true, lease_timeout: None, ..Default::default() };
+        let starts = ["first", "second"].map(|host| {
+            fixture.prepare_start(
+                BUYER,
+                (host, &disk.clone_image()),
+                options,
+                UNLIMITED_FUNDING,
+                None,
+            )
+        });
+        let promoted = is_original_running.then_some(promoted);
+        let copies = futures::future::try_join_all(starts).await.unwrap();
+        sleep(5 * BATCH_INTERVAL).await;
+        let active_count = copies.iter().filter(|copy| copy.role() == NodeRole::Active).count();
+        assert_eq!(active_count, usize::from(!is_original_running));
+        assert!(promoted.is_none_or(|promoted| promoted.role() == NodeRole::Active));
     }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K23")]
-async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over() {
-    let mut fixture = Fixture::start(10, create_parameters()).await;
-    let disk = MemoryFileSystem::new(9);
-    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
-    promoted.promote().await.unwrap();
-    let copy = start_standby(&mut fixture, &disk.clone_image(), UNLIMITED_FUNDING).await;
-    assert_eq!(copy.role(), NodeRole::Standby, "known issue K23");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use super::{
     own_record::{block_trusted_trades, convert_agreements, repeat_own_records},
     policy::is_date_confirmed,
 };
-use crate::{CallState, MemberError, context::Context};
+use crate::{CallState, MemberError, context::Context, peer::wait_for_copied_requests};
 
 struct Answer {
     call_digest: Digest,
@@ -42,10 +42,15 @@ impl Funder {
     pub async fn run(mut self) -> Result<(), MemberError> {
         let context = self.context.clone();
         let has_limit = self.rule.is_some() || self.policy.batch_cash_limit.is_some();
-        let mut resubmitted = BTreeSet::new();
+        let (mut resubmitted, mut prepared_epoch) = (BTreeSet::new(), NodeEpoch(0));
         loop {
             // Earlier calls have mostly closed, and another process may have answered them.
             context.wait_until_acting().await;
+            let epoch = context.role.get_state().epoch;
+            if std::mem::replace(&mut prepared_epoch, epoch) != epoch {
+                wait_for_copied_requests(&context).await;
+                continue;
+            }
             if self.policy.requires_own_record {
                 // A batch can settle without an automatic answer, so this does not wait for a call.
                 convert_agreements(&context).await?;

@@ -6,10 +6,11 @@ mod own_record;
 mod policy;
 mod splitter;
 mod switch;
+mod switch_state;
 
 pub use early_stop::{EarlyStop, invalidate_discarded_stops, send_early_stops};
 pub use funder::Funder;
 pub use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
 pub(crate) use splitter::split_deliverable_parts;
-pub use switch::FundingSwitch;
+pub use switch_state::{FundingSwitch, StopReach};

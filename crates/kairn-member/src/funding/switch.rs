@@ -8,52 +8,18 @@ use std::sync::Arc;
 
 use kairn_outbox::{RequestStart, Topic};
 use kairn_protocol::{Command, NodeEpoch, RequestVersion};
-use parking_lot::Mutex;
-use tokio::sync::watch;
 
-use crate::{
-    MemberError,
-    context::{Context, Progress},
-    disk::{Disk, ValueFile},
-};
+use super::switch_state::{FundingSwitch, get_stop_file};
+use crate::{MemberError, context::Context, disk::Disk};
 
 pub(super) const STOP_COMMAND: Command = Command::ReportFundingEnabled { is_enabled: false };
-
-fn get_stop_file() -> ValueFile {
-    ValueFile::new("funding-stop", b"KAIRNMFL")
-}
 
 /// Returns a version above those of earlier processes, and below that of each request to this one.
 pub(super) fn get_start_version(context: &Context) -> RequestVersion {
     RequestVersion::new(context.role.get_state().epoch, 0)
 }
 
-pub struct FundingSwitch {
-    /// The version of the last local stop, or 0.
-    stop_version: watch::Sender<RequestVersion>,
-    /// The highest version of a stop for which this process has the ledger's answer.
-    answered_version: watch::Sender<RequestVersion>,
-    /// The contents of the file. It is locked during a write.
-    stored_version: Mutex<RequestVersion>,
-    /// Held from the last check of the switch until the answer to a funding call has an outcome.
-    pub answer_lock: tokio::sync::Mutex<()>,
-}
-
 impl FundingSwitch {
-    pub fn load(disk: &Disk) -> Result<Arc<Self>, MemberError> {
-        let stop_version = disk.read(&get_stop_file())?.unwrap_or_default();
-        Ok(Arc::new(Self {
-            stop_version: watch::Sender::new(stop_version),
-            answered_version: watch::Sender::default(),
-            stored_version: Mutex::new(stop_version),
-            answer_lock: Default::default(),
-        }))
-    }
-
-    pub fn is_enabled(&self, progress: &Progress) -> bool {
-        progress.is_funding_enabled && progress.switch_sequence >= self.stop_version.borrow().0
-    }
-
     async fn store_local_stop(self: &Arc<Self>, context: &Context) -> Result<(), MemberError> {
         let switch = self.clone();
         let store = move |disk: &Disk| {
@@ -69,12 +35,15 @@ impl FundingSwitch {
     }
 
     /// Stops funding until the stream shows a setting from `version` on. [`Self::send_stops`] sends that stop.
-    pub(super) async fn add_local_stop(
+    pub(crate) async fn add_local_stop(
         self: &Arc<Self>,
         context: &Context,
         version: RequestVersion,
     ) -> Result<(), MemberError> {
-        self.stop_version.send_modify(|stop_version| *stop_version = version.max(*stop_version));
+        if version == RequestVersion(0) {
+            return Ok(());
+        }
+        self.stop_version.send_if_modified(|it| std::mem::replace(it, version.max(*it)) < version);
         self.store_local_stop(context).await
     }
 

@@ -1,6 +1,9 @@
 //! The outbox as the node's tasks share it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use kairn_api::must_wake_sender;
 use kairn_client::{Client, SubmitDelay};
@@ -14,7 +17,9 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::OutboxFiles;
-use crate::{Checkpoint, MemberError, disk::Disk, metrics::Metrics, role::SharedRole};
+use crate::{
+    Checkpoint, MemberError, disk::Disk, metrics::Metrics, peer::PeerLink, role_state::SharedRole,
+};
 
 /// The most unsigned trades in the outbox, beyond which [`Outbox::submit_rows`] waits.
 pub const MAX_QUEUED_TRADES: usize = 5_000_000;
@@ -62,6 +67,8 @@ pub struct Outbox {
     shared: Mutex<Shared>,
     /// It tells why the node is not active.
     pub(crate) role: Arc<SharedRole>,
+    /// The link to the member's other node, if it has one.
+    pub(crate) peer: OnceLock<PeerLink>,
     pub(crate) hop_stats: Mutex<HopStats>,
     client: Client,
     disk: Arc<Disk>,
@@ -99,6 +106,7 @@ impl Outbox {
         Ok(Arc::new(Self {
             shared: Mutex::new(Shared { state, wake_time: None }),
             role: Arc::default(),
+            peer: OnceLock::new(),
             hop_stats: Mutex::default(),
             client: client.clone(),
             disk: disk.clone(),

@@ -1,12 +1,12 @@
 //! Three replicas and some members on an in-memory network, for tests with paused time.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::NetworkConfig;
 use kairn_client::Client;
 use kairn_member::{
     FundingPolicy, MemberError, MemberNode, NewRow, NewTrade, NodeConfig, NodeOptions, Observer,
-    Submission,
+    PeerSetup, Submission,
 };
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
@@ -172,6 +172,8 @@ pub struct Fixture {
     /// The replicas that a member node is told about when it starts.
     pub member_network: NetworkConfig,
     pub disks: Vec<MemoryFileSystem>,
+    /// For each host whose node has a link: the host of its peer.
+    pub peer_hosts: BTreeMap<String, String>,
 }
 
 impl Fixture {
@@ -185,7 +187,12 @@ impl Fixture {
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(3));
         cluster.start_all();
         let disks = (0..3).map(|index| MemoryFileSystem::new(seed + index)).collect();
-        let mut fixture = Self { member_network: cluster.config.clone(), cluster, disks };
+        let mut fixture = Self {
+            member_network: cluster.config.clone(),
+            cluster,
+            disks,
+            peer_hosts: BTreeMap::new(),
+        };
         provision_network(|name| fixture.connect(name), START_TIME_MS + 3000).await;
         fixture
     }
@@ -216,13 +223,35 @@ impl Fixture {
         funding: FundingPolicy,
         observer: Option<Arc<dyn Observer>>,
     ) -> Result<MemberNode, MemberError> {
+        self.prepare_start(member, machine, options, funding, observer).await
+    }
+
+    /// Like [`Self::try_start_on`], for starts that run side by side.
+    pub fn prepare_start(
+        &mut self,
+        member: MemberId,
+        machine: (&str, &MemoryFileSystem),
+        options: NodeOptions,
+        funding: FundingPolicy,
+        observer: Option<Arc<dyn Observer>>,
+    ) -> impl Future<Output = Result<MemberNode, MemberError>> + use<> {
         let key = derive_key(&get_bic(member));
         let connector = self.cluster.create_connector(machine.0, &key);
         let environment = self.cluster.create_environment(machine.1);
         let network = self.member_network.clone();
-        let config =
-            NodeConfig { network, data_directory: "/member".into(), funding, funding_rule: None };
-        MemberNode::start_with_options(config, options, key, environment, connector, observer).await
+        let peer = self.peer_hosts.get(machine.0).map(|peer_host| {
+            let (network, address) = (self.cluster.network.clone(), format!("{}:7400", machine.0));
+            let create_listener = Arc::new(move || Ok(network.listen(&address)));
+            PeerSetup { address: format!("{peer_host}:7400"), create_listener }
+        });
+        let config = NodeConfig {
+            network,
+            data_directory: "/member".into(),
+            funding,
+            funding_rule: None,
+            peer,
+        };
+        MemberNode::start_with_options(config, options, key, environment, connector, observer)
     }
 
     /// Starts a further node of the buyer.

@@ -17,6 +17,7 @@ async fn start_buyer(fixture: &mut Fixture) -> (MemberNode, Arc<Semaphore>) {
     let mut environment = fixture.cluster.create_environment(&fixture.disks[0]);
     environment.disk_permits = Some(disk_permits.clone());
     let config = NodeConfig {
+        peer: None,
         network: fixture.member_network.clone(),
         data_directory: "/member".into(),
         funding: UNLIMITED_FUNDING,

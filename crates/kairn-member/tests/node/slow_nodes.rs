@@ -40,6 +40,7 @@ async fn start_buyer(fixture: &mut Fixture, page_ms: u64) -> MemberNode {
     let mut environment = fixture.cluster.create_environment(&fixture.disks[0]);
     environment.thread_delay = create_thread_delay("blocking", page_ms);
     let config = NodeConfig {
+        peer: None,
         network: fixture.member_network.clone(),
         data_directory: "/member".into(),
         funding: UNLIMITED_FUNDING,

@@ -1,5 +1,6 @@
 //! The state machine: its lifecycle, and the requests that it takes.
 
+mod copies;
 mod results;
 mod signing;
 mod waiting_rows;
@@ -13,9 +14,13 @@ use kairn_protocol::{
 use rustc_hash::FxHashMap;
 use tokio::{sync::oneshot, time::Instant};
 
-pub use self::waiting_rows::ExpiredRow;
+pub use self::{
+    copies::{PackedCopies, ReceivedCopies, RowCopies},
+    waiting_rows::ExpiredRow,
+};
 use crate::{
     control_stream::{CommandReply, CommandRequest, ControlStream},
+    copy_state::CopyState,
     effect::{Effect, Signer},
     error::OutboxError,
     evidence::{AcknowledgedGroup, Evidence, raise_sequence},
@@ -98,6 +103,7 @@ pub struct OutboxState {
     is_checking_rows: bool,
     /// The `Expired` rows, each with the ledger's next trade number at its rejection.
     expired_rows: VecDeque<(RowHandle, TradeNumber)>,
+    copies: CopyState,
     writer: RecordWriter,
     effects: Vec<Effect>,
 }
@@ -127,6 +133,7 @@ impl OutboxState {
             unchecked_rows: VecDeque::new(),
             is_checking_rows: false,
             expired_rows: VecDeque::new(),
+            copies: CopyState::default(),
             writer: RecordWriter::default(),
             effects: Vec::new(),
         };
@@ -180,6 +187,7 @@ impl OutboxState {
         }
         self.close_groups(now);
         self.control.requeue_all(&mut self.effects);
+        self.copies.record_other_group(self.get_last_own_group());
         (self.phase, self.epoch) = (Phase::Active(Box::new(signer)), epoch);
         self.control.next_sequence = epoch.claim_sequence() + 1;
         self.groups = GroupStream::new(CommandStream::Trades.compute_first_sequence(epoch));
@@ -188,7 +196,8 @@ impl OutboxState {
         let mut handles = self.rows.list_handles();
         handles.sort_unstable();
         self.scheduler = Scheduler::default();
-        let max_version = RequestVersion::new(epoch, self.order.take_position());
+        self.copies.claim = (claim_index, self.order.take_position());
+        let max_version = RequestVersion::new(epoch, self.copies.claim.1);
         for &handle in &handles {
             let row = self.rows.get_row_mut(handle).expect("the handle is current");
             if row.phase == RowPhase::Queued {
@@ -304,13 +313,17 @@ impl OutboxState {
                 digests.insert(row.row.compute_match_digest(self.member).0, handle);
             }
             self.writer.changed_rows.push_back(handle);
+            self.copies.add_row(handle);
             return Some(handle);
         };
         waiter.into_iter().for_each(|waiter| self.rows.add_repeat(handle, waiter));
         let first = self.rows.get_row_mut(handle).expect("the handle is current");
         // A version without an epoch gets that of the coming claim.
-        first.version =
+        let version =
             std::cmp::max_by_key(first.version, version, |it| (it.epoch() == NodeEpoch(0), *it));
+        if std::mem::replace(&mut first.version, version) != version {
+            self.copies.add_row(handle);
+        }
         if first.phase != RowPhase::Signed {
             // The back office may be repeating it because of a rejection that this process has yet to read.
             first.first_sequence = first.first_sequence.max(first_sequence);

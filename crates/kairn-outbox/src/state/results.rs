@@ -91,10 +91,12 @@ impl OutboxState {
                 self.complete_group(sequence, (outcome.clone(), true), now);
             } else if (NodeEpoch::from_sequence(sequence) != self.epoch
                 || self.epoch == NodeEpoch(0))
-                && self.count_rows() > 0
                 && command.is_trade_group()
             {
-                self.apply_other_group(recorded, now);
+                self.copies.record_other_group(sequence);
+                if self.count_rows() > 0 {
+                    self.apply_other_group(recorded, now);
+                }
             }
             if CommandStream::from_sequence(sequence) == CommandStream::Trades {
                 self.groups.books_window.record_booking(sequence);
@@ -106,7 +108,8 @@ impl OutboxState {
             self.writer.cursor = (cursor, true);
         }
         self.takeover_index.take_if(|index| cursor >= *index);
-        if matches!(self.phase, Phase::Active(_)) && self.takeover_index.is_none() {
+        let is_sending = matches!(self.phase, Phase::Active(_)) && self.takeover_index.is_none();
+        if is_sending || self.count_rows() == 0 {
             self.match_digests = None;
         }
         self.sign_commands();
@@ -267,6 +270,7 @@ impl OutboxState {
             // The removed row may have added the trade.
             self.unchecked_rows.push_back(handle);
         }
+        self.copies.remove_row(handle);
         self.writer.answered_serials.extend(row.is_stored.then_some(handle.serial));
         if matches!(ack, None | Some(TradeAck::Rejected(_))) {
             self.order.record_rejected_hashes([row.id_hash.add_date(row.row.trade.trade_date)]);

@@ -140,7 +140,7 @@ impl OutboxState {
         for numbers in numbers.chunks(MAX_COMMAND_ITEMS) {
             let items =
                 numbers.iter().map(|it| (TradeReference::Number(*it), TradeInstruction::Dispute));
-            let fields = CommandFields { history_epoch, version, request_key: None };
+            let fields = CommandFields { history_epoch, version, ..CommandFields::default() };
             let request = CommandRequest::new(&Command::InstructTrades(items.collect()), &fields);
             self.control.push_request(request.expect("MAX_COMMAND_ITEMS numbers fit a command"));
         }

@@ -46,6 +46,8 @@ define_tagged_fields! {
         /// Without it, the sequence is the version. The rows of a group have their own.
         2 => pub version: Option<RequestVersion>,
         3 => pub request_key: Option<RequestKey>,
+        /// A `ClaimEpoch` applies only while this is the member's next control sequence. Other commands ignore it.
+        4 => pub expected_sequence: Option<u64>,
     }
 }
 
@@ -69,6 +71,8 @@ pub struct PayloadParts {
     pub history_epoch: Option<HistoryEpochId>,
     /// See [`CommandFields::version`].
     pub version: Option<RequestVersion>,
+    /// See [`CommandFields::expected_sequence`].
+    pub expected_sequence: Option<u64>,
     /// See [`SignedCommand::encode_tagged_payload`].
     pub is_tagged: bool,
 }
@@ -207,7 +211,7 @@ impl SignedCommand {
             return self.decode_positional_parts();
         }
         let (_, command, fields): (u8, _, _) = decode(&self.payload)?;
-        let CommandFields { history_epoch, version, request_key } = fields;
+        let CommandFields { history_epoch, version, request_key, expected_sequence } = fields;
         let (holds_conflicts, adds_no_trade, is_tagged) = (false, false, true);
         Ok(PayloadParts {
             command,
@@ -216,6 +220,7 @@ impl SignedCommand {
             adds_no_trade,
             history_epoch,
             version,
+            expected_sequence,
             is_tagged,
         })
     }
@@ -244,7 +249,7 @@ impl SignedCommand {
             }
             _ => request_key = Some(decode(remainder)?),
         }
-        let (version, is_tagged) = (None, false);
+        let (version, expected_sequence, is_tagged) = (None, None, false);
         Ok(PayloadParts {
             command,
             request_key,
@@ -252,6 +257,7 @@ impl SignedCommand {
             adds_no_trade,
             history_epoch,
             version,
+            expected_sequence,
             is_tagged,
         })
     }
@@ -289,12 +295,16 @@ mod tests {
             history_epoch: Some(HistoryEpochId(0)),
             version: Some(RequestVersion(7)),
             request_key: Some(RequestKey::new(b"key", &1)),
+            expected_sequence: Some(9),
         };
         let signed =
             build_command(SignedCommand::encode_tagged_payload(&Command::ReportReady, &fields));
         let parts = signed.decode_parts().unwrap();
-        let PayloadParts { history_epoch, version, request_key, .. } = parts;
-        assert_eq!(CommandFields { history_epoch, version, request_key }, fields);
+        let PayloadParts { history_epoch, version, request_key, expected_sequence, .. } = parts;
+        assert_eq!(
+            CommandFields { history_epoch, version, request_key, expected_sequence },
+            fields
+        );
         assert_eq!(parts.get_required_rules(), Capability::TaggedPayloads.first_rules());
         assert!(!signed.is_trade_group());
     }

@@ -191,6 +191,9 @@ impl<'a> Requests<'a> {
                 // A node sends these by itself.
                 Command::ReportReady | Command::ClaimEpoch { .. } | Command::ReportRules { .. } => {
                 }
+                // A standby's request for a renewal of the lease, and that renewal.
+                Command::Authorise(items) if items.is_empty() && !has_key => {}
+                Command::InstructTrades(items) if items.is_empty() && !has_key => {}
                 _ if matches!(
                     outcome,
                     Outcome::Rejected(

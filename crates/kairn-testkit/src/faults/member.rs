@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use kairn_member::MemberNode;
+use kairn_member::{MemberNode, NodeRole};
 use kairn_protocol::*;
 
 use super::{Fault, FaultKind};
@@ -10,7 +10,7 @@ use crate::{
     DEALER, Exchange, Stop,
     clock::sleep_ms,
     files::copy_files,
-    member::{Member, build_instruction},
+    member::{Member, StartRole, build_instruction},
 };
 
 /// Twice the time for which a leader keeps a command that is ahead of its stream.
@@ -98,6 +98,7 @@ pub async fn restore_copy(fault: &Fault<'_>) -> Result<String> {
 /// takeover another one, which must never apply.
 pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
     let is_standby = fault.kind == FaultKind::StandbyTakeover;
+    let has_lease = fault.kind == FaultKind::LeaseTakeover;
     // A scenario's results must not change, and the mixed workload has its own withdrawals.
     let amount =
         u64::from(fault.group.plan.get_workload().is_some() && !fault.group.plan.is_mixed());
@@ -108,21 +109,31 @@ pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
         fault.advance_machine(member);
         let (key, mut second) = (format!("withdrawal of {host}"), None);
         if is_standby {
-            second = fault.spawn_member(member, true)?;
+            second = fault.spawn_member(member, StartRole::Standby)?;
             fault.wait_for_outage().await;
+        } else if has_lease {
+            send_outdated_claim(&first).await?;
         }
         fault.driver.set_paused(host, !is_standby)?;
         let take_over = async {
             fault.random.sleep_randomly(500).await;
             member.replace_node(None);
+            if has_lease {
+                second = fault.spawn_member(member, StartRole::StandbyWithLease)?;
+            }
             if let Some(standby) = &second {
                 *member.has_failed_over.lock() = true;
-                standby.node.clone().await?.promote().await?;
+                let standby = standby.node.clone().await?;
+                let is_active = || standby.role() == NodeRole::Active;
+                match has_lease {
+                    true => standby.context().wait_until(is_active).await,
+                    false => drop(standby.promote().await?),
+                }
             }
-            member.replace_node(if is_standby {
+            member.replace_node(if is_standby || has_lease {
                 second
             } else {
-                fault.spawn_member(member, false)?
+                fault.spawn_member(member, StartRole::Active)?
             });
             member.execute_command(&withdrawal, &key).await?;
             fault.driver.set_paused(host, false)
@@ -139,6 +150,24 @@ pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
         Ok(())
     };
     fault.strike_members(strike).await
+}
+
+/// Sends the claim of a standby that has not seen the last commands of `active`.
+async fn send_outdated_claim(active: &MemberNode) -> Result<()> {
+    let (client, epoch) = (active.client(), active.node_epoch());
+    let claim = Command::ClaimEpoch { node: NodeId(0), is_promoted: true, nonce: 0 };
+    let fields =
+        CommandFields { expected_sequence: Some(epoch.claim_sequence()), ..Default::default() };
+    let claim = SignedCommand::sign_payload(
+        client.network_id(),
+        Principal::Member(active.member_id()),
+        epoch.next().claim_sequence(),
+        SignedCommand::encode_tagged_payload(&claim, &fields),
+        client.key(),
+    );
+    let outcome = client.submit_without_timeout(claim).await?;
+    ensure!(!matches!(outcome, Outcome::Applied(_)), "a claim applied after the lease was renewed");
+    Ok(())
 }
 
 pub async fn stop_funding(fault: &Fault<'_>) -> Result<String> {

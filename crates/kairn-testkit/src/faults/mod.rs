@@ -129,6 +129,8 @@ define_faults! {
     StalledMember(Extra, 1) => member::run_two_nodes,
     /// A standby takes over from a member node that keeps running.
     StandbyTakeover(Extra, 1) => member::run_two_nodes,
+    /// A member node is cut off, and its standby takes over when the lease has expired. An earlier claim must not.
+    LeaseTakeover(Simulated, 1) => member::run_two_nodes,
     /// A member stops funding at about the time of a funding call.
     StopFunding(Mixed, 1) => member::stop_funding,
     /// A member's commands arrive out of the order of its stream, and after the later ones that replace them.

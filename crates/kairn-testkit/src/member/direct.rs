@@ -70,7 +70,7 @@ impl DirectSigner {
         let signed = &mut state.streams[stream as usize];
         let sequence = stream.compute_first_sequence(NodeEpoch(0)).max(1) + signed.len() as u64;
         let history_epoch = Some(state.history_epoch);
-        let fields = CommandFields { history_epoch, version, request_key: None };
+        let fields = CommandFields { history_epoch, version, ..CommandFields::default() };
         let payload = SignedCommand::encode_tagged_payload(command, &fields);
         let (network_id, signer) = (self.client.network_id(), Principal::Member(self.member));
         signed.push(SignedCommand::sign_payload(

@@ -105,6 +105,17 @@ pub struct Member {
     unmatched_trades: Arc<UnmatchedTrades>,
 }
 
+/// See [`NodeOptions::lease_timeout`].
+const LEASE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StartRole {
+    Active,
+    Standby,
+    /// A standby that takes over by itself.
+    StandbyWithLease,
+}
+
 impl Member {
     /// `events` gets a copy of the member's stream.
     pub fn new(
@@ -163,7 +174,7 @@ impl Member {
     }
 
     /// Starts a node on the machine of `endpoint`, without waiting for it.
-    pub fn spawn_node(&self, endpoint: Endpoint, is_standby: bool) -> Result<Incarnation> {
+    pub fn spawn_node(&self, endpoint: Endpoint, role: StartRole) -> Result<Incarnation> {
         let Endpoint { network, key, environment, connector, data_directory, first_api_port } =
             endpoint;
         let first_api_port = first_api_port.filter(|_| self.plan.uses_http(self.id));
@@ -172,17 +183,18 @@ impl Member {
             (self.plan.clone(), self.get_trade_date(), Arc::new(OnceLock::new()));
         let submitter = http.clone();
         let (funding, funding_rule) = self.build_funding();
-        let config = NodeConfig { network, data_directory, funding, funding_rule };
+        let config = NodeConfig { network, data_directory, funding, funding_rule, peer: None };
         // A scenario's conflicting row must change nothing.
         let holds_conflicts = self.plan.get_workload().is_some();
-        let is_standby = is_standby || self.direct_signer.is_some();
+        let lease_timeout = (role == StartRole::StandbyWithLease).then_some(LEASE_TIMEOUT);
+        let is_standby = role != StartRole::Active || self.direct_signer.is_some();
         let needs_promotion = !is_standby && *self.has_failed_over.lock();
         let observer = Arc::new(StreamObserver::new(self));
         let poller = Poller::new("the node starts", RESTART_TIMEOUT);
         let task = tokio::spawn(async move {
             loop {
                 let start = kairn_member_api::ApiServer::start_with_node(
-                    (config.clone(), NodeOptions { is_standby, holds_conflicts }),
+                    (config.clone(), NodeOptions { is_standby, holds_conflicts, lease_timeout }),
                     key.clone(),
                     environment.clone(),
                     connector.clone(),
@@ -223,7 +235,7 @@ impl Member {
 
     /// Starts the node of the member's first machine.
     pub fn start_node(&self) -> Result<()> {
-        self.replace_node(Some(self.spawn_node(self.endpoint.clone(), false)?));
+        self.replace_node(Some(self.spawn_node(self.endpoint.clone(), StartRole::Active)?));
         Ok(())
     }
 

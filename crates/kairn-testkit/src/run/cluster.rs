@@ -17,7 +17,7 @@ use super::{Authorities, ReplicaMonitor, RunOptions};
 use crate::{
     FaultRecord, RunPlan, Verdict,
     driver::*,
-    member::{Incarnation, Member, MemberGroup},
+    member::{Incarnation, Member, MemberGroup, StartRole},
     random::Random,
     record::{Recorder, Sink},
 };
@@ -181,17 +181,17 @@ impl<'a> Cluster<'a> {
     pub(crate) fn spawn_member(
         &self,
         member: &Member,
-        is_standby: bool,
+        role: StartRole,
     ) -> Result<Option<Incarnation>> {
         let (host, node) = (self.get_member_host(member, 0), RefCell::new(None));
         let endpoint = self.driver.create_endpoint(host)?;
-        let start_node = || _ = node.replace(Some(member.spawn_node(endpoint.clone(), is_standby)));
+        let start_node = || _ = node.replace(Some(member.spawn_node(endpoint.clone(), role)));
         self.driver.start_member(host, &start_node);
         node.take().transpose()
     }
 
     pub(crate) fn start_member(&self, member: &Member) -> Result<()> {
-        self.spawn_member(member, false).map(|node| drop(member.replace_node(node)))
+        self.spawn_member(member, StartRole::Active).map(|node| drop(member.replace_node(node)))
     }
 
     pub(crate) fn stop_member(&self, member: &Member, stop: Stop) {

@@ -28,7 +28,8 @@ impl Generator {
         history_epoch: Option<HistoryEpochId>,
     ) {
         let version = self.rng.random_bool(0.8).then(|| self.draw_version(signer));
-        let fields = CommandFields { history_epoch, version, request_key };
+        let fields =
+            CommandFields { history_epoch, version, request_key, ..CommandFields::default() };
         let payload = SignedCommand::encode_tagged_payload(command, &fields);
         let is_in_trade_stream =
             matches!(command, Command::SubmitRows(_)) == self.rng.random_bool(0.98);

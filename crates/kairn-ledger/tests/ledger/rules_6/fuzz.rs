@@ -223,6 +223,7 @@ impl Generator {
             history_epoch: self.rng.random_ratio(1, 15).then_some(HistoryEpochId(0)),
             version: self.rng.random_ratio(1, 2).then(|| self.generate_version(sequence)),
             request_key: self.rng.random_ratio(1, 8).then_some(key),
+            expected_sequence: None,
         };
         let mut payload = match command {
             _ if self.is_ordered == self.rng.random_ratio(14, 15) => {

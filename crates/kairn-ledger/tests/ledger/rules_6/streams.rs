@@ -143,7 +143,7 @@ fn claim_starts_the_trade_stream_of_its_epoch_even_if_it_is_rejected() {
     {
         let mut market = Market::new(2, AgreementMode::Trusted);
         let claim = Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: 1 };
-        let fields = CommandFields { history_epoch, version, request_key: None };
+        let fields = CommandFields { history_epoch, version, ..CommandFields::default() };
         let sequence = NodeEpoch(1).claim_sequence();
         let outcome =
             market.submit(&market.sign(Principal::Member(ALICE), sequence, &claim, &fields));
@@ -152,6 +152,27 @@ fn claim_starts_the_trade_stream_of_its_epoch_even_if_it_is_rejected() {
             (expected, Some(CommandStream::Trades.compute_first_sequence(NodeEpoch(1))))
         );
     }
+}
+
+#[test]
+fn conditional_claim_applies_only_while_its_expected_sequence_is_unused() {
+    let mut market = Market::new(2, AgreementMode::Trusted);
+    let get_sequence = |market: &Market| {
+        market.ledger.admission().get_stream_sequence(ALICE, CommandStream::Control).unwrap()
+    };
+    let sign_claim = |market: &Market| {
+        let claim = Command::ClaimEpoch { node: NodeId(1), is_promoted: true, nonce: 1 };
+        let fields =
+            CommandFields { expected_sequence: Some(get_sequence(market)), ..Default::default() };
+        market.sign(Principal::Member(ALICE), NodeEpoch(1).claim_sequence(), &claim, &fields)
+    };
+    let delayed = sign_claim(&market);
+    assert_eq!(market.send(ALICE, 1, Command::ReportReady), DONE);
+    let next_sequence = get_sequence(&market);
+    let expected = Outcome::Rejected(Rejection::SequenceReused { next_sequence });
+    assert_eq!((market.submit(&delayed), get_sequence(&market)), (expected, next_sequence));
+    let claim = sign_claim(&market);
+    assert_eq!([market.submit(&claim), market.submit(&claim)], [DONE, DONE]);
 }
 
 /// `SignedCommand::is_trade_group`, by which a leader holds back trades, does not recognise it.
