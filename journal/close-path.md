@@ -47,3 +47,16 @@ trade two cache misses, or a background job that a withdrawal can invalidate. Th
 | `CloseFunding` until the signature | 47.7, 52.5 | 36.7, 29.7 |
 | After the signature | 5.0, 5.3 | 2.5, 2.2 |
 | After `Settle` | 23.1, 31.8 | 19.0, 15.5 |
+
+## The dealer's verification
+
+A live run on one host showed 11 ms of processor time for the dealer's call and 12 ms for its statement, at 40,000 trades/s. Both already read only the listed trades and the positions. The time was cache misses: searching
+the rows, reading each listed row, and a hash table of nets that was then sorted. A large net is now an array, rows are prefetched, and holds are checked from the shorter of the two lists.
+
+| `books_benchmark 120000 7000000 1000`, side by side, ms | Before | After |
+|---|--:|--:|
+| A funded call | 4.3 | 2.5 |
+| A statement with 3% of fails, until it is verified | 11.5 | 13.1 |
+| The statement that settles 7.1 million waiting trades, until it is verified; until it is booked | 716; 1,356 | 360; 864 |
+
+The second row did not improve, and its difference is within the noise. Most of it is the 60,000 transfers and balances, which every statement has.

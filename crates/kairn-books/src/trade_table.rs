@@ -8,7 +8,7 @@ use std::{
 use kairn_protocol::{
     BlockHasher, CHILD_ID_SEPARATOR, OptionalTerms, RequestVersion, RollReason, RowGroup,
     SubmissionNotice, TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber,
-    TradeTerms, decode, decode_next, encode_into,
+    TradeTerms, decode, decode_next, encode_into, prefetch_line,
 };
 use serde::{Deserialize, Serialize};
 
@@ -504,6 +504,13 @@ impl TradeTable {
         let index = indexes.start + keys.binary_search(&number.index_in_batch()).ok()?;
         let is_same_batch = self.last_number()?.batch_id() == number.batch_id();
         (is_same_batch && self.states[index].is_pending()).then_some(index)
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        let start = index * size_of::<Row>();
+        prefetch_line(&self.rows.rows, start);
+        prefetch_line(&self.rows.rows, start + size_of::<Row>() - 1);
     }
 
     #[inline]

@@ -21,6 +21,9 @@ use super::{
 /// A smaller backlog is stored with every date, so that the date's files depend on no others.
 const MIN_SHARED_BACKLOG_TRADES: usize = 10_000;
 
+/// The listed trades are scattered over their tables, so a loop prefetches the one this many ahead.
+const PREFETCH_DISTANCE: usize = 16;
+
 /// Returns the net of the transfers of `statement` per asset, in its order, without zeros.
 pub fn sum_transfers(statement: &Statement) -> Vec<Position> {
     let groups = statement.transfers.chunk_by(|left, right| left.asset == right.asset);
@@ -73,7 +76,10 @@ impl Books {
     ) -> impl Iterator<Item = (&'a TradeTable, usize, TradeOutcome)> {
         outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
             let table = self.get_table(rows[0].0).expect("the table was located");
-            rows.iter().map(move |&(_, index, outcome)| (table, index, outcome))
+            rows.iter().enumerate().map(move |(offset, &(_, index, outcome))| {
+                rows.get(offset + PREFETCH_DISTANCE).inspect(|later| table.prefetch_row(later.1));
+                (table, index, outcome)
+            })
         })
     }
 
@@ -262,7 +268,9 @@ impl Books {
             Some(carried) => carried.add_totals(-1, &net.compute_totals()),
             None => self.backlog_nets.carried.clone(),
         };
+        let mut later_rolled = outcomes.new_rolled.iter().skip(PREFETCH_DISTANCE);
         for (index, reason) in &outcomes.new_rolled {
+            later_rolled.next().inspect(|later| batch.period.trades.prefetch_row(later.0));
             let terms = batch.period.trades.get_terms(*index);
             net.remove_trade(terms);
             summary.add_trade(batch.period.trades.get_number(*index), 1);
@@ -288,15 +296,26 @@ impl Books {
         let (batch_id, table) = (statement.batch_id, &self.frozen[0].period.trades);
         let instructed =
             account.instructions.range(TradeNumber::new(batch_id, 0)..).map(|(number, _)| *number);
-        let new_settled = instructed.filter(|number| {
+        let mut new_settled = instructed.filter(|number| {
             table.find_pending(*number).is_some_and(|index| {
                 outcomes.new_rolled.binary_search_by_key(&index, |it| it.0).is_err()
             })
         });
-        let earlier_settled = (self.iter_earlier_outcomes(outcomes))
-            .filter(|(.., outcome)| *outcome == TradeOutcome::Settled)
-            .map(|(table, index, _)| table.get_number(index));
-        if let Some(number) = earlier_settled.chain(new_settled).find(is_held) {
+        // Either the instructions or the listed trades can be millions, so only the fewer are read.
+        let earlier_held = if account.instructions.len() < outcomes.earlier.len() / 4 {
+            let is_settled = |number: &TradeNumber| {
+                let Some((_, index)) = self.find_row(*number) else { return false };
+                let rows = &outcomes.earlier;
+                rows.binary_search_by_key(&(number.batch_id(), index), |row| (row.0, row.1))
+                    .is_ok_and(|offset| rows[offset].2 == TradeOutcome::Settled)
+            };
+            account.instructions.keys().copied().filter(is_settled).find(is_held)
+        } else {
+            let rows =
+                self.iter_earlier_outcomes(outcomes).filter(|it| it.2 == TradeOutcome::Settled);
+            rows.map(|(table, index, _)| table.get_number(index)).find(is_held)
+        };
+        if let Some(number) = earlier_held.or_else(|| new_settled.find(is_held)) {
             return Err(BooksError::InstructionIgnored(number));
         }
         let is_unrequested = |number: &TradeNumber| {

@@ -76,9 +76,10 @@ impl Varints {
     fn iter(&self) -> impl Iterator<Item = u64> + '_ {
         let mut bytes = &self.bytes[..];
         (0..self.count).map(move |_| match bytes {
-            [byte @ ..0x80, remainder @ ..] => {
-                bytes = remainder;
-                u64::from(*byte)
+            &[low, high, ..] if low & high < 0x80 => {
+                let is_long = low >> 7;
+                bytes = &bytes[1 + usize::from(is_long)..];
+                u64::from(low & 0x7F) | u64::from(high * is_long) << 7
             }
             _ => decode_next(&mut bytes).expect("the set holds `count` varints"),
         })

@@ -77,6 +77,11 @@ impl Timelines {
         record.end_step(CloseStep::FreezeCommit, start);
         record.end_step(CloseStep::Freeze, Instant::now());
         let records = &mut self.0.lock().records;
+        // The stage observes the funding only after the work that follows the calls.
+        let previous = records.last_key_value().map(|(_, previous)| previous);
+        if previous.is_some_and(|it| it.get_step_end_us(CloseStep::Statements).is_some()) {
+            record.end_step(CloseStep::PreviousBatch, Instant::now());
+        }
         records.insert(batch_id, record);
         if records.len() > RETAINED_BATCH_COUNT {
             records.pop_first();

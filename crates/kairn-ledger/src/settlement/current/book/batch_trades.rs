@@ -205,7 +205,40 @@ impl BatchTrades {
     }
 
     /// Returns the trades in this batch that an earlier batch accepted, in ascending order.
-    pub fn iter_earlier(&self) -> impl Iterator<Item = (TradeNumber, TradeLocator)> {
+    pub(super) fn iter_earlier(&self) -> impl Iterator<Item = (TradeNumber, TradeLocator)> {
         self.earlier.iter().map(|(number, locator)| (number, *locator))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_list_each_earlier_and_each_omitted_trade_once_in_order() {
+        let (batch_id, mut expected) = (BatchId(50), Vec::new());
+        let mut trades = BatchTrades::new(batch_id);
+        let build_trade = |number| Trade { number, seller: MemberId(1), ..Trade::default() };
+        for earlier_id in (1..50).map(BatchId) {
+            for index in [0, 65_535, 65_536, 1_000_000] {
+                let number = TradeNumber::new(earlier_id, index);
+                trades.add_trade(&build_trade(number));
+                expected.push((number, false));
+            }
+        }
+        for index in 0..2 * WINDOW_LENGTH as u32 + 70 {
+            let trade = build_trade(TradeNumber::new(batch_id, index));
+            trades.accept_trade(&trade, trade.buyer);
+            match index % 5 {
+                0 | 1 => expected.push((trade.number, true)),
+                _ => trades.add_trade(&trade),
+            }
+        }
+        let (ranges, mut listed) = (trades.split_numbers(), Vec::new());
+        assert!((4..=2 * MAX_RANGE_COUNT).contains(&ranges.len()), "got {} ranges", ranges.len());
+        for numbers in ranges {
+            trades.visit_listed(numbers, |number, _, cause| listed.push((number, cause.is_some())));
+        }
+        assert!(listed == expected, "expected {} trades, got {}", expected.len(), listed.len());
     }
 }
