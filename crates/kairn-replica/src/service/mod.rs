@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod checkpoints;
+mod flush_schedule;
 mod gateway;
 mod guard;
 mod history;

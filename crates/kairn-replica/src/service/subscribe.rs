@@ -10,12 +10,15 @@ use tokio::{sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::{ResponseStream, access::Access, history::read_page, to_unavailable};
+use super::{
+    ResponseStream,
+    access::Access,
+    flush_schedule::{FlushSchedule, MAX_FLUSH_INTERVAL},
+    history::read_page,
+    to_unavailable,
+};
 use crate::node::Node;
 
-/// Messages cost more than trades, so trades are sent together. Funding calls, statements and the
-/// member's own control commands are not delayed.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Subscription {
@@ -27,8 +30,7 @@ struct Subscription {
     own_commands: watch::Receiver<()>,
     is_behind: bool,
     heartbeat_at: Instant,
-    /// Flushes are at multiples of the interval after this time.
-    flush_origin: Instant,
+    flushes: FlushSchedule,
 }
 
 pub(super) fn open_stream(
@@ -50,7 +52,7 @@ pub(super) fn open_stream(
         own_commands,
         is_behind: true,
         heartbeat_at: Instant::now(),
-        flush_origin,
+        flushes: FlushSchedule::new(flush_origin),
     };
     Ok(futures::stream::try_unfold(subscription, async |mut subscription| {
         Ok(Some((subscription.wait_for_page().await?, subscription)))
@@ -87,24 +89,22 @@ impl Subscription {
     async fn wait_for_page(&mut self) -> Result<EventPage, Status> {
         loop {
             if !self.is_behind {
-                let elapsed = self.flush_origin.elapsed();
-                let flush_count = elapsed.div_duration_f64(FLUSH_INTERVAL) as u32 + 1;
-                let flush_time = self.flush_origin + FLUSH_INTERVAL * flush_count;
                 tokio::select! {
                     biased;
                     _ = self.urgent_index.changed() => {}
                     _ = self.own_commands.changed() => {}
-                    () = tokio::time::sleep_until(flush_time) => {}
+                    () = tokio::time::sleep_until(self.flushes.compute_next_time()) => {}
                 }
             }
             let through_index = self.access.node.history.get_through_index();
             let page = self.read_next_page().await?;
             // After the read, so that a replaced key gets no event from after its replacement.
             self.access.check_current()?;
+            self.flushes.record_page(page.frames.len());
             self.cursor = page.through_index;
             self.is_behind = page.through_index < through_index;
             if !page.frames.is_empty() || Instant::now() >= self.heartbeat_at {
-                self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL - FLUSH_INTERVAL / 2;
+                self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL - MAX_FLUSH_INTERVAL / 2;
                 return Ok(EventPage {
                     through_index: page.through_index,
                     frames: page.frames.into(),
