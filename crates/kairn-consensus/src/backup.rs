@@ -75,7 +75,7 @@ pub fn restore_log(
     snapshot: Option<&ApplyPoint>,
     pages: impl Iterator<Item = Result<Vec<LogRecord>, StorageError>>,
 ) -> Result<LogId, StorageError> {
-    let (mut disk, _) = Disk::open(environment, config, None)?;
+    let (disk, _) = Disk::open(environment, config, None)?;
     if let Some(point) = snapshot {
         disk.purge(point.log_id)?;
     }

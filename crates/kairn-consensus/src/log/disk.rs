@@ -1,10 +1,14 @@
 //! The files of the log, and their recovery. Every function here blocks.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_platform::Environment;
 use kairn_storage::{Format, Log, LogOptions, StorageError, read_value, write_value};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::view::LogView;
@@ -36,11 +40,14 @@ impl Metadata {
     }
 }
 
+/// A clone refers to the same files.
+#[derive(Clone)]
 pub(crate) struct Disk {
     pub(super) environment: Environment,
     pub(super) directory: PathBuf,
     pub log: Log,
-    pub metadata: Metadata,
+    /// Held while its file is written.
+    metadata: Arc<Mutex<Metadata>>,
     pub is_lost_majority_allowed: bool,
 }
 
@@ -151,7 +158,7 @@ impl Disk {
         let directory = config.directory.clone();
         let is_lost_majority_allowed =
             environment.file_system.read_file(&directory.join(PERMISSION_FILE_NAME))?.is_some();
-        let environment = environment.clone();
+        let (environment, metadata) = (environment.clone(), Arc::new(Mutex::new(metadata)));
         Ok((Self { environment, directory, log, metadata, is_lost_majority_allowed }, view))
     }
 
@@ -162,24 +169,31 @@ impl Disk {
             self.environment.file_system.remove_file(&self.directory.join(PERMISSION_FILE_NAME))?;
             self.environment.file_system.sync_directory(&self.directory)?;
         }
-        if self.metadata.has_lost_disk {
+        if self.get_metadata().has_lost_disk {
             self.update_metadata(|metadata| metadata.has_lost_disk = false)?;
         }
         Ok(())
     }
 
-    pub fn update_metadata(
-        &mut self,
-        update: impl FnOnce(&mut Metadata),
-    ) -> Result<(), StorageError> {
-        update(&mut self.metadata);
-        let path = self.directory.join(METADATA_FILE_NAME);
-        write_value(&self.environment, &path, METADATA_FORMAT, &self.metadata)
+    pub fn get_metadata(&self) -> Metadata {
+        *self.metadata.lock()
     }
 
-    /// Removes the entries through `log_id`. [`Self::load`] completes an interrupted purge.
-    pub fn purge(&mut self, log_id: LogId) -> Result<(), StorageError> {
-        self.update_metadata(|metadata| metadata.purged = Some(log_id))?;
+    pub fn update_metadata(&self, update: impl FnOnce(&mut Metadata)) -> Result<(), StorageError> {
+        let mut metadata = self.metadata.lock();
+        update(&mut metadata);
+        let path = self.directory.join(METADATA_FILE_NAME);
+        write_value(&self.environment, &path, METADATA_FORMAT, &*metadata)
+    }
+
+    /// Removes the entries through `log_id`. [`Self::load`] completes an interrupted purge. Concurrent
+    /// purges may finish in either order.
+    pub fn purge(&self, log_id: LogId) -> Result<(), StorageError> {
+        self.update_metadata(|metadata| {
+            if get_next_index(metadata.purged) <= log_id.index {
+                metadata.purged = Some(log_id);
+            }
+        })?;
         self.log.purge_prefix(log_id.index + 1)
     }
 }

@@ -18,7 +18,7 @@ use kairn_protocol::LogIndex;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::writer::{Callback, Operation, WriteTimes, Writer};
+use self::writer::{Callback, Operation, WriteTimes, Writer, run_purges};
 pub(crate) use self::{
     disk::{Disk, PERMISSION_FILE_NAME},
     generations::read_generations,
@@ -81,7 +81,8 @@ impl LogStore {
         let (queue, receiver) = mpsc::unbounded_channel();
         let last_log_id = view.get_last();
         let durable_log_id = watch::Sender::new(last_log_id);
-        let disk::Metadata { vote, is_vote_committed, has_lost_disk, .. } = disk.metadata;
+        let metadata @ disk::Metadata { vote, is_vote_committed, has_lost_disk, .. } =
+            disk.get_metadata();
         let store = Self {
             state: Arc::new(Mutex::new(State { view, vote, is_vote_committed, has_lost_disk })),
             log: disk.log.clone(),
@@ -91,12 +92,17 @@ impl LogStore {
             write_times: Arc::default(),
             cache_bytes: config.tuning.log_cache_bytes,
             append_observer: config.append_observer.clone(),
-            has_abandoned_log: disk.metadata.has_abandoned_log(),
+            has_abandoned_log: metadata.has_abandoned_log(),
             is_lost_majority_allowed: disk.is_lost_majority_allowed,
             last_vote_write: Arc::default(),
             sync_delay: watch::Sender::default(),
         };
+        let (purge_target, purge_targets) = watch::channel(None);
+        let purger = lifecycle.track(run_purges(disk.clone(), purge_targets, lifecycle.clone()));
+        // Not at a low priority, because a vote may wait for its write of the metadata.
+        environment.spawn_worker("raft-purge", purger);
         let writer = Writer {
+            purge_target,
             times: store.write_times.clone(),
             disk,
             last_log_id,

@@ -1,4 +1,4 @@
-//! The one worker that changes the log's files, in order and with group commit.
+//! The worker that changes the log's files, in order and with group commit, and the one that purges them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,7 +31,7 @@ pub(super) enum Operation {
     },
     SaveGenerations(GenerationVector),
     MarkRejoined,
-    /// Changes nothing; its callback runs when all earlier operations are durable.
+    /// Changes nothing; its callback runs when all earlier operations but purges are durable.
     Flush,
 }
 
@@ -51,6 +51,23 @@ pub(super) struct Writer {
     pub last_log_id: Option<LogId>,
     pub durable_log_id: watch::Sender<Option<LogId>>,
     pub sync_delay: watch::Receiver<Duration>,
+    /// The input of [`run_purges`].
+    pub purge_target: watch::Sender<Option<LogId>>,
+}
+
+/// Purges through the newest of `targets`. That takes four syncs and may remove files, which no append
+/// should wait for.
+pub(super) async fn run_purges(
+    disk: Disk,
+    mut targets: watch::Receiver<Option<LogId>>,
+    lifecycle: Lifecycle,
+) {
+    while let Some(Ok(())) = lifecycle.run(targets.changed()).await {
+        let target = *targets.borrow_and_update();
+        if let Some(Err(error)) = target.map(|log_id| disk.purge(log_id)) {
+            return lifecycle.fail(error.into());
+        }
+    }
 }
 
 impl Writer {
@@ -92,11 +109,14 @@ impl Writer {
                 self.disk.log.truncate_suffix(get_next_index(log_id))?;
                 self.last_log_id = log_id;
             }
+            // No later operation changes an entry that a snapshot covers, so the order does not matter.
+            Operation::Purge(log_id) if log_id.index + 1 < get_next_index(self.last_log_id) => {
+                self.purge_target.send_replace(Some(log_id));
+            }
+            // The next append follows the snapshot.
             Operation::Purge(log_id) => {
                 self.disk.purge(log_id)?;
-                if get_next_index(self.last_log_id) <= log_id.index + 1 {
-                    self.last_log_id = Some(log_id);
-                }
+                self.last_log_id = Some(log_id);
             }
             Operation::SaveVote { vote, is_committed } => {
                 self.disk.update_metadata(|metadata| {

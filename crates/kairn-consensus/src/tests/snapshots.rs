@@ -96,6 +96,31 @@ async fn restarts_after_a_failure_at_each_write_of_an_installation() {
     }
 }
 
+/// The purge runs beside the appends, and shares the metadata's file with the vote.
+#[tokio::test(start_paused = true)]
+async fn restarts_after_a_failure_at_each_write_of_a_purge_beside_appends() {
+    for operation_count in 0.. {
+        let mut cluster = Cluster::launch(3).await;
+        let follower = cluster.list_followers(cluster.wait_for_leader().await)[0];
+        cluster.write(20).await;
+        cluster.take_snapshot(follower);
+        cluster.replicas[&follower].disk.fail_after(operation_count);
+        for _ in 0..4 {
+            cluster.write(1).await;
+            sleep_ms(200).await;
+        }
+        let has_failed = !cluster.get_status(follower).is_rejoined;
+        let first_index = cluster.get_consensus(follower).get_progress().first_log_index;
+        cluster.cut_power(follower).await;
+        cluster.start(follower).await;
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        if !has_failed {
+            return assert!(first_index > Some(0), "the log was not purged");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn ignores_a_snapshot_that_is_published_late() {
     let mut cluster = Cluster::launch(3).await;

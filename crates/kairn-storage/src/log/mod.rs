@@ -49,8 +49,8 @@ pub struct LogOptions {
     pub segment_bytes: u64,
     /// The most purged segments that are kept for reuse.
     pub max_spare_segments: usize,
-    /// The most spares beyond that which one purge removes. Removing 64 MiB can take 50 ms, and the
-    /// caller may be the thread that appends.
+    /// The most spares beyond that which one purge removes. Removing 64 MiB can occupy the disk for
+    /// 50 ms, and a burst may need the others again.
     pub max_removed_segments: usize,
 }
 

@@ -330,6 +330,23 @@ fn reads_and_syncs_run_concurrently_with_appends_and_removals() {
 }
 
 #[test]
+fn purges_on_another_thread_lose_no_later_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Log::open(&Environment::from_system(), directory.path(), OPTIONS).unwrap();
+    let (log, (sender, purge_indexes)) = (open(), std::sync::mpsc::channel());
+    std::thread::scope(|scope| {
+        scope.spawn(|| purge_indexes.into_iter().for_each(|it| log.purge_prefix(it).unwrap()));
+        for index in (0..40).map(|step| 7 * step) {
+            append_synced(&log, 7);
+            sender.send(index).unwrap();
+        }
+        drop(sender);
+    });
+    drop(log);
+    assert!(read_all(&open()).unwrap().into_iter().eq((273..280).map(build_record)));
+}
+
+#[test]
 fn each_purge_removes_a_bounded_number_of_surplus_segments() {
     let (disk, environment) = create_environment(0);
     let options = LogOptions { segment_bytes: 1, max_spare_segments: 2, max_removed_segments: 3 };
