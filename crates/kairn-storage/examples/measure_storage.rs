@@ -27,6 +27,8 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_128;
 
 const TRADES_PER_ENTRY: u64 = 2000;
+/// Matches are expected for ten minutes, which is this many runs at 40,000 trades a second.
+const MAX_RETAINED_RUNS: usize = 46;
 
 #[derive(Default)]
 struct Timings(Vec<Duration>);
@@ -77,6 +79,14 @@ fn limit_rate(start: Instant, item_count: u64, items_per_second: u64) {
     std::thread::sleep(due.saturating_sub(start.elapsed()));
 }
 
+fn evict_files(environment: &Environment, directory: &Path) -> Result<()> {
+    for name in environment.file_system.list_directory(directory)? {
+        let file = environment.file_system.open_file_read_only(&directory.join(name))?;
+        file.evict_prefix(file.get_length()?);
+    }
+    Ok(())
+}
+
 fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u64) -> Result<()> {
     let environment = Environment::from_system();
     let store = SnapshotStore::open(&environment, directory)?;
@@ -109,10 +119,30 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
     let byte_count: u64 = files.iter().map(|file| file.get_info().length).sum();
     println!("{} files, {:.1} bytes per key", files.len(), byte_count as f64 / key_count as f64);
 
-    drop(index);
-    let options = TradeIndexOptions::default();
-    let index = timings.measure(|| TradeIndex::open(&environment, &store, options, &files))?;
-    timings.print_and_clear("open", key_count);
+    let mut index = Some(index);
+    for page_cache in ["warm", "cold"] {
+        drop(index.take());
+        if page_cache == "cold" {
+            evict_files(&environment, &directory.join("files"))?;
+        }
+        let (start, options) = (Instant::now(), TradeIndexOptions::default());
+        let reader =
+            index.insert(TradeIndex::open(&environment, &store, options, &files)?).get_reader();
+        let open_time = start.elapsed();
+        while reader.count_unloaded_dates() > 0 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        println!("{page_cache} open: {open_time:.1?}, and {:.1?} for all dates", start.elapsed());
+    }
+    let index = index.expect("it was opened");
+    let (date, read_count) = (build_trade(key_count - 1).0, index.get_reader().count_block_reads());
+    for first in (key_count..).step_by(TRADES_PER_ENTRY as usize).take(1000) {
+        let keys =
+            Vec::from_iter((first..first + TRADES_PER_ENTRY).map(|it| (date, build_trade(it).1)));
+        assert!(timings.measure(|| index.lookup(&keys))?.iter().all(Option::is_none));
+    }
+    timings.print_and_clear("absent keys, cold", TRADES_PER_ENTRY);
+    println!("they read {} blocks", index.get_reader().count_block_reads() - read_count);
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     for _ in 0..100 {
         let numbers = (0..TRADES_PER_ENTRY).map(|_| rng.random_range(0..key_count));
@@ -124,7 +154,7 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
     timings.print_and_clear("duplicates", TRADES_PER_ENTRY);
     // Every tenth trade awaits its match.
     let (reader, start) = (index.get_reader(), Instant::now());
-    for _ in &files {
+    for _ in files.iter().take(MAX_RETAINED_RUNS) {
         reader.update_retained_records(|range| {
             let numbers = range.start().0.next_multiple_of(10)..=range.end().0.min(key_count);
             numbers.step_by(10).map(TradeNumber).collect()
@@ -133,7 +163,9 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
     println!("retained {} records in {:.1?}", reader.count_retained_records(), start.elapsed());
     let read_count = reader.count_block_reads();
     for _ in 0..100 {
-        let numbers = (0..TRADES_PER_ENTRY).map(|_| 10 * rng.random_range(0..key_count / 10));
+        let retained_count = key_count.min(MAX_RETAINED_RUNS as u64 * 500_000);
+        let range = (key_count - retained_count) / 10..key_count / 10;
+        let numbers = (0..TRADES_PER_ENTRY).map(|_| 10 * rng.random_range(range.clone()));
         let keys: Vec<_> = numbers.map(build_trade).map(|(date, key, _)| (date, key)).collect();
         assert!(timings.measure(|| index.lookup(&keys))?.iter().all(Option::is_some));
     }

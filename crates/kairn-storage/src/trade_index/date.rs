@@ -18,23 +18,25 @@ use super::{
     locator::Locator,
     memtable::{Memtable, SharedMemtable},
     retained::{ListExpected, RetainedEntries},
+    runs::Runs,
     spare::SpareBuffers,
 };
 use crate::{Result, SnapshotStore, StoredFile};
 
-/// The number of runs whose summaries are in memory together on open.
-const MIN_RUNS_PER_LOAD: usize = 64;
-/// Each load copies the locator.
-const MAX_LOAD_COUNT: usize = 3;
 /// The number of entries that are copied from the active memtable under one acquisition.
 const ENTRIES_PER_COPY: usize = 4096;
 /// If the updates fall behind, a run after this many unfiltered ones does not retain its memtable.
 const MAX_UNFILTERED_RUNS: usize = 8;
 
+/// The runs that a date had when it was opened.
 #[derive(Default)]
-struct Runs {
-    runs: Vec<Arc<Run>>,
-    locator: Locator,
+struct OpenedRuns {
+    files: Vec<(Header, StoredFile)>,
+    thread_count: usize,
+    /// Whether `DateIndex::runs` lacks them.
+    is_pending: AtomicBool,
+    /// Held while they are loaded.
+    loading: Mutex<()>,
 }
 
 /// An entry reaches `runs` before it leaves `memtables`, and lookups search `memtables` first.
@@ -46,6 +48,7 @@ pub(super) struct DateIndex {
     /// The last one is active. The others are full, and wait to become runs.
     memtables: RwLock<VecDeque<SharedMemtable>>,
     runs: RwLock<Runs>,
+    opened: OpenedRuns,
     /// Whether a new run retains its memtable.
     is_retaining: AtomicBool,
     block_read_count: AtomicU64,
@@ -60,27 +63,25 @@ pub(super) struct DateCheckpoint {
 
 impl DateIndex {
     pub(super) fn new(date: TradeDate, layout: Layout) -> Self {
-        Self::from_parts(date, layout, Runs::default(), Memtable::new(layout, 0), Vec::new())
+        Self::from_parts(date, layout, OpenedRuns::default(), Memtable::new(layout, 0), Vec::new())
     }
 
     fn from_parts(
         date: TradeDate,
         layout: Layout,
-        runs: Runs,
+        opened: OpenedRuns,
         memtable: Memtable,
         deltas: Vec<Delta>,
     ) -> Self {
         let memtables = RwLock::new([Arc::new(RwLock::new(memtable))].into());
-        let (deltas, runs) = (Mutex::new(deltas), RwLock::new(runs));
-        let (is_retaining, block_read_count) = Default::default();
-        Self { date, layout, deltas, memtables, runs, is_retaining, block_read_count }
+        let (deltas, (runs, is_retaining, block_read_count)) =
+            (Mutex::new(deltas), Default::default());
+        Self { date, layout, deltas, memtables, runs, opened, is_retaining, block_read_count }
     }
 
-    /// `files` are all files of one date, in order. `summaries` is scratch space.
-    pub(super) fn open(
-        files: &[(Header, StoredFile)],
-        summaries: &mut Vec<Vec<u8>>,
-    ) -> Result<Self> {
+    /// `files` are all files of one date, in order. The first call that needs its runs loads them, on
+    /// `thread_count` threads.
+    pub(super) fn open(files: &[(Header, StoredFile)], thread_count: usize) -> Result<Self> {
         let Header { date, layout, .. } = files[0].0;
         let run_count = files.iter().take_while(|(header, _)| header.is_run()).count();
         let run_length = layout.get_run_length() as u64;
@@ -96,37 +97,37 @@ impl DateIndex {
             next_ordinal = header.ordinals.end;
         }
 
-        let mut runs = Runs::default();
-        summaries.resize(MIN_RUNS_PER_LOAD.max(run_count.div_ceil(MAX_LOAD_COUNT)), Vec::new());
-        for files in files[..run_count].chunks(summaries.len()) {
-            let first_run = runs.runs.len();
-            for ((header, stored), summary) in files.iter().cloned().zip(&mut *summaries) {
-                runs.runs.push(Arc::new(Run::open(header, stored, summary)?));
-            }
-            if first_run == 0 {
-                runs.locator = Locator::new(layout, run_count);
-            }
-            let mut keys = Vec::new();
-            for (number, shard) in runs.locator.shards.iter_mut().enumerate() {
-                keys.clear();
-                for (run, summary) in (first_run..runs.runs.len()).zip(&*summaries) {
-                    keys.extend(
-                        runs.runs[run]
-                            .get_fingerprints(summary, number)
-                            .iter()
-                            .map(|it| (*it, run)),
-                    );
-                }
-                *shard = shard.grow(&keys);
-            }
-        }
+        let opened = OpenedRuns {
+            files: files[..run_count].to_vec(),
+            thread_count,
+            is_pending: AtomicBool::new(run_count > 0),
+            loading: Mutex::default(),
+        };
         let deltas = files[run_count..].iter().cloned();
         let deltas: Vec<_> = deltas.map(|(header, stored)| Delta { header, stored }).collect();
         let mut memtable = Memtable::new(layout, run_count as u64 * run_length);
         for delta in &deltas {
             memtable.extend(delta.read_entries()?.into_iter(), &SpareBuffers::default());
         }
-        Ok(Self::from_parts(date, layout, runs, memtable, deltas))
+        Ok(Self::from_parts(date, layout, opened, memtable, deltas))
+    }
+
+    pub(super) fn has_unloaded_runs(&self) -> bool {
+        self.opened.is_pending.load(Ordering::Acquire)
+    }
+
+    /// Returns once `runs` has those of the opened files. After an error, the next call reads them again.
+    pub(super) fn load_runs(&self) -> Result<()> {
+        let OpenedRuns { files, thread_count, is_pending, loading } = &self.opened;
+        if self.has_unloaded_runs() {
+            let _loading = loading.lock();
+            if self.has_unloaded_runs() {
+                let runs = Runs::load(self.layout, files, *thread_count)?;
+                *self.runs.write() = runs;
+                is_pending.store(false, Ordering::Release);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number of entries that have left the memtables, and so are in runs.
@@ -182,6 +183,7 @@ impl DateIndex {
         keys: &[(TradeDate, TradeKey)],
         records: &mut [Option<TradeRecord>],
     ) -> Result<()> {
+        self.load_runs()?;
         let (mut candidates, mut buffer) = (Vec::new(), Vec::new());
         // One acquisition for all keys, because each may wait for `add_run`.
         let runs = self.runs.read();
@@ -258,6 +260,7 @@ impl DateIndex {
         if self.count_full_memtables() == 0 {
             return Ok(());
         }
+        self.load_runs()?;
         let oldest = Arc::clone(&self.memtables.read()[0]);
         let flushed_count = (self.runs.read().runs.len() as u64) << self.layout.run_bits;
         let memtable = oldest.read();
@@ -338,6 +341,7 @@ impl DateIndex {
 
     /// Passes all entries to `consume`, those of one run or memtable at a time.
     fn scan_entries(&self, mut consume: impl FnMut(&[Entry]) -> Result<()>) -> Result<()> {
+        self.load_runs()?;
         let (_deltas, mut entries) = (self.deltas.lock(), Vec::new());
         for run in &self.runs.read().runs {
             entries.clear();
@@ -361,7 +365,7 @@ impl DateIndex {
     }
 
     pub(super) fn count_runs(&self) -> usize {
-        self.runs.read().runs.len()
+        self.runs.read().runs.len().max(self.opened.files.len())
     }
 
     /// Returns an index of the same entries in format 2, whose runs have `2^run_bits` of them.
@@ -397,7 +401,7 @@ impl DateCheckpoint {
         let index = &self.index;
         let first_ordinal = self.memtable.read().first_ordinal;
         let run_count = (first_ordinal >> index.layout.run_bits) as usize;
-        while index.runs.read().runs.len() < run_count {
+        while index.count_runs() < run_count {
             index.write_next_run(store, spare)?;
         }
         let mut deltas = index.deltas.lock();
@@ -418,7 +422,8 @@ impl DateCheckpoint {
             deltas.push(self.write_delta(store, header, start)?);
         }
         let runs = index.runs.read();
-        let run_files = runs.runs[..run_count].iter().map(|run| &run.stored);
+        let later_runs = runs.runs.iter().skip(index.opened.files.len()).map(|run| &run.stored);
+        let run_files = index.opened.files.iter().map(|it| &it.1).chain(later_runs).take(run_count);
         Ok(run_files.chain(deltas.iter().map(|delta| &delta.stored)).cloned().collect())
     }
 

@@ -60,11 +60,8 @@ impl Header {
         self.count_entries() == self.layout.get_run_length() as u64
     }
 
-    /// Starts to load what an open reads: a run's summary, or a whole delta.
-    pub(super) fn prefetch_opened_range(&self, stored: &StoredFile) {
-        let length =
-            if self.is_run() { self.get_summary_bytes() } else { stored.file.length as usize };
-        stored.file.prefetch_range(HEADER_BYTES, length);
+    pub(super) fn prefetch_summary(&self, stored: &StoredFile) {
+        stored.file.prefetch_range(HEADER_BYTES, self.get_summary_bytes());
     }
 
     /// Returns the length of a run's block boundaries.

@@ -14,6 +14,7 @@ mod file;
 mod locator;
 mod memtable;
 mod retained;
+mod runs;
 mod spare;
 
 use std::{
@@ -42,8 +43,7 @@ use crate::{
 const PREFETCH_KEYS: usize = 64;
 /// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
 const MAX_FULL_MEMTABLES: usize = 8;
-/// Each thread that opens dates holds up to 100 MiB of summaries, or one byte for each key.
-const MAX_OPEN_THREADS: usize = 3;
+const MAX_LOAD_THREADS: usize = 16;
 /// Nearly all new trades have one of the newest two dates.
 const ACTIVE_DATE_COUNT: usize = 2;
 /// Smaller runs are rewritten as their date grows. With this size, 25 million trades take 381 files.
@@ -58,11 +58,14 @@ pub struct TradeIndexOptions {
     pub run_bits: u32,
     /// A date with this many small runs is rewritten with larger ones, because each run keeps a file open.
     pub max_small_runs: usize,
+    /// An open loads the newest dates until they have this many keys. A worker then loads the others, and
+    /// a lookup of such a date waits for it.
+    pub min_loaded_keys: u64,
 }
 
 impl Default for TradeIndexOptions {
     fn default() -> Self {
-        Self { run_bits: 19, max_small_runs: 128 }
+        Self { run_bits: 19, max_small_runs: 128, min_loaded_keys: 1 << 28 }
     }
 }
 
@@ -82,6 +85,12 @@ impl Shared {
 
     fn write_next_run(&self, index: &DateIndex) -> Result<()> {
         self.failure.run(|| index.write_next_run(&self.store, &self.spare))
+    }
+
+    /// An error is not latched: the lookups of that date, and the scrub, find the damage again.
+    fn load_next_date(&self) -> Result<bool> {
+        let index = self.dates.read().values().rfind(|index| index.has_unloaded_runs()).cloned();
+        index.map_or(Ok(false), |index| index.load_runs().map(|()| true))
     }
 
     fn run_background_step(&self) -> Result<bool> {
@@ -166,6 +175,7 @@ pub struct TradeIndex {
     options: TradeIndexOptions,
     shared: Arc<Shared>,
     worker: BackgroundWorker,
+    _loader: Option<BackgroundWorker>,
 }
 
 impl TradeIndex {
@@ -185,9 +195,8 @@ impl TradeIndex {
         let files = files.iter().map(|stored| Ok((Header::read(stored)?, stored.clone())));
         let mut files = files.collect::<Result<Vec<_>>>()?;
         files.sort_by_key(|(header, _)| (header.date, header.ordinals.start));
-        // With a cold page cache, the disk then reads ahead of the merging.
-        files.iter().for_each(|(header, stored)| header.prefetch_opened_range(stored));
-        let dates = open_dates(environment, &files)?;
+        let dates = open_dates(environment, &files, options.min_loaded_keys)?;
+        let has_unloaded_runs = dates.values().any(|index| index.has_unloaded_runs());
         let shared = Arc::new(Shared {
             store: store.clone(),
             failure: FailureLatch::default(),
@@ -201,7 +210,13 @@ impl TradeIndex {
             &shared,
             Shared::run_background_step,
         );
-        Ok(Self { environment: environment.clone(), options, shared, worker })
+        let _loader = has_unloaded_runs.then(|| {
+            let loader =
+                BackgroundWorker::spawn(environment, "index-load", &shared, Shared::load_next_date);
+            loader.wake();
+            loader
+        });
+        Ok(Self { environment: environment.clone(), options, shared, worker, _loader })
     }
 
     /// Returns one result per key. Long batches of one date are fastest.
@@ -300,24 +315,26 @@ impl TradeIndex {
 fn open_dates(
     environment: &Environment,
     files: &[(Header, StoredFile)],
+    min_loaded_keys: u64,
 ) -> Result<BTreeMap<TradeDate, Arc<DateIndex>>> {
-    let open_in_turn = |dates: &[&[(Header, StoredFile)]]| -> Vec<Result<_>> {
-        let mut summaries = Vec::new();
-        let open = |files: &&[(Header, StoredFile)]| {
-            Ok((files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?)))
-        };
-        dates.iter().map(open).collect()
+    let thread_count = match environment.threading {
+        Threading::Inline => 1,
+        Threading::Threads => thread::available_parallelism().map_or(1, usize::from),
     };
-    let dates: Vec<_> = files.chunk_by(|left, right| left.0.date == right.0.date).collect();
-    if environment.threading == Threading::Inline || dates.len() < 2 {
-        return open_in_turn(&dates).into_iter().collect();
+    let (mut dates, mut loaded_count) = (BTreeMap::new(), 0);
+    for files in files.chunk_by(|left, right| left.0.date == right.0.date).rev() {
+        let is_deferred = loaded_count >= min_loaded_keys;
+        // A deferred date leaves half of the cores to new trades.
+        let thread_count =
+            thread_count.div_ceil(1 + usize::from(is_deferred)).min(MAX_LOAD_THREADS);
+        let index = DateIndex::open(files, thread_count)?;
+        if !is_deferred {
+            index.load_runs()?;
+            loaded_count += index.count_flushed_entries();
+        }
+        dates.insert(files[0].0.date, Arc::new(index));
     }
-    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_OPEN_THREADS);
-    thread::scope(|scope| {
-        let shares = dates.chunks(dates.len().div_ceil(thread_count));
-        let threads: Vec<_> = shares.map(|dates| scope.spawn(|| open_in_turn(dates))).collect();
-        threads.into_iter().flat_map(|it| it.join().expect("opening a date panicked")).collect()
-    })
+    Ok(dates)
 }
 
 /// Looks keys up from any thread. It sees every insertion that has returned.
@@ -346,6 +363,11 @@ impl TradeIndexReader {
             may_load &= !index.update_retained_entries(&list_expected, &self.0.spare, may_load)?;
         }
         Ok(())
+    }
+
+    /// Returns the number of dates whose runs an open has left to the worker, and which it has not loaded.
+    pub fn count_unloaded_dates(&self) -> usize {
+        self.0.dates.read().values().filter(|index| index.has_unloaded_runs()).count()
     }
 
     /// Returns the number of records that are both in a run and in memory.

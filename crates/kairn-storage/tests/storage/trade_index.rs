@@ -15,7 +15,8 @@ use crate::{
     snapshot::{build_snapshot, open_store, run_download},
 };
 
-const SMALL_RUNS: TradeIndexOptions = TradeIndexOptions { run_bits: 6, max_small_runs: usize::MAX };
+const SMALL_RUNS: TradeIndexOptions =
+    TradeIndexOptions { run_bits: 6, max_small_runs: usize::MAX, min_loaded_keys: u64::MAX };
 
 /// The keys differ in few bits, like keys that a member has searched for, and each is used on both
 /// dates.
@@ -86,6 +87,74 @@ async fn lookups_are_exact_across_memtables_runs_and_locators() {
         publish_checkpoint(&store, index.checkpoint(), trade_count).unwrap();
         check_contents(&open_latest(&environment).unwrap().1, trade_count).unwrap();
     }
+}
+
+/// Opens the published checkpoint, and loads only date 1.
+fn open_with_deferred_date(environment: &Environment) -> Result<(SnapshotStore, TradeIndex)> {
+    let store = open_store(environment)?;
+    let files = store.get_latest().expect("a checkpoint is published").shared_files;
+    let options = TradeIndexOptions { min_loaded_keys: 1, ..SMALL_RUNS };
+    let index = TradeIndex::open(environment, &store, options, &files)?;
+    assert_eq!(index.get_reader().count_unloaded_dates(), 1);
+    Ok((store, index))
+}
+
+#[tokio::test]
+async fn date_that_an_open_defers_is_exact_whatever_uses_it_first() {
+    for first_use in 0..5 {
+        let environment = create_environment(0).1;
+        let (store, mut index, _) = open_latest(&environment).unwrap();
+        insert_trades(&mut index, 0..1000).unwrap();
+        publish_checkpoint(&store, index.checkpoint(), 1000).unwrap();
+        let (store, mut index) = open_with_deferred_date(&environment).unwrap();
+        let trade_count = [1000, 1000, 1000, 1001, 1400][first_use];
+        match first_use {
+            0 => check_lookups(&index, 0..2000, 1000).unwrap(),
+            1 => drop(index.compute_checksums().unwrap()),
+            2 => {
+                while index.get_reader().count_unloaded_dates() > 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+            _ => {
+                insert_trades(&mut index, 1000..trade_count).unwrap();
+                publish_checkpoint(&store, index.checkpoint(), trade_count).unwrap();
+                // Only a new run needs the earlier ones.
+                let unloaded_count = index.get_reader().count_unloaded_dates();
+                assert_eq!(unloaded_count, usize::from(trade_count == 1001));
+            }
+        }
+        check_contents(&index, trade_count).unwrap();
+        check_contents(&open_latest(&environment).unwrap().1, trade_count).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn damage_to_a_deferred_date_is_corruption_and_never_an_absent_key() {
+    let (disk, environment) = create_environment(0);
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    insert_trades(&mut index, 0..300).unwrap();
+    publish_checkpoint(&store, index.checkpoint(), 300).unwrap();
+    flip_bits(&disk, 7, |environment, _, _| match open_with_deferred_date(environment) {
+        // The second lookup follows the first one's failed load.
+        Ok((_, index)) => (0..2).for_each(|_| {
+            assert!(check_lookups(&index, 0..400, 300).err().is_none_or(|it| it.is_corrupt()))
+        }),
+        Err(error) => assert!(error.is_corrupt(), "{error}"),
+    });
+}
+
+#[tokio::test]
+async fn several_threads_load_the_same_index() {
+    let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::from_system());
+    let store = SnapshotStore::open(&environment, directory.path()).unwrap();
+    let options = TradeIndexOptions { run_bits: 10, ..SMALL_RUNS };
+    let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
+    insert_trades(&mut index, 0..140_000).unwrap();
+    let files = index.checkpoint().persist().unwrap();
+    let options = TradeIndexOptions { min_loaded_keys: 1, ..options };
+    check_contents(&TradeIndex::open(&environment, &store, options, &files).unwrap(), 140_000)
+        .unwrap();
 }
 
 #[tokio::test]
@@ -195,7 +264,7 @@ async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint()
             let store = open_store(environment)?;
             let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.shared_files));
             let (trade_count, files) = latest.unwrap_or_default();
-            let options = TradeIndexOptions { run_bits, max_small_runs };
+            let options = TradeIndexOptions { run_bits, max_small_runs, ..SMALL_RUNS };
             let index = TradeIndex::open(environment, &store, options, &files)?;
             Result::Ok((store, index, trade_count))
         };
