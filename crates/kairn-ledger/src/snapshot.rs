@@ -16,6 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kairn_netting::Parallelism;
 use kairn_protocol::{DecodeError, Digest, decode, decode_sequence, encode, encode_into};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -26,6 +27,8 @@ const FORMAT_VERSION: u32 = 3;
 const FRAME_BYTES: usize = 64 * 1024;
 /// A shorter page stays in the state. Its digest and its entry in a file's list would take 70 bytes.
 const MIN_SHARED_PAGE_BYTES: usize = 1024;
+/// The pages that are decoded together.
+const PARALLEL_PAGE_COUNT: usize = 1024;
 
 /// A page in memory. A change of the page moves it, so equal addresses mean equal contents while this lives.
 pub type PageIdentity = Weak<dyn Any + Send + Sync>;
@@ -219,6 +222,24 @@ impl<'a> SnapshotReader<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::read_pages`], for pages that each hold one value.
+    pub fn collect_pages<T: DeserializeOwned + Send>(
+        &mut self,
+        parallelism: Parallelism,
+    ) -> io::Result<Vec<T>> {
+        let (mut values, mut pages) = (Vec::new(), Vec::new());
+        let mut decode_pages = |pages: &mut Vec<Vec<u8>>| {
+            let decoded = parallelism.map(pages.drain(..), |page| decode(&page));
+            decoded.into_iter().try_for_each(|value| value.map(|value| values.push(value)))
+        };
+        self.read_pages(|bytes| {
+            pages.push(bytes.to_vec());
+            if pages.len() < PARALLEL_PAGE_COUNT { Ok(()) } else { decode_pages(&mut pages) }
+        })?;
+        decode_pages(&mut pages).map_err(build_error)?;
+        Ok(values)
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {

@@ -1,6 +1,6 @@
 //! Loads the ledger from this replica's snapshot, or from a peer's.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, thread};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
@@ -120,24 +120,43 @@ fn load_snapshot(
     store: &SnapshotStore,
     snapshot: &Snapshot,
 ) -> Result<LedgerState, ReplicaError> {
-    let mut reader = snapshot.state.open_state()?;
     let [page_files, index_files] = PageFiles::partition_files(&snapshot.shared_files)?;
+    let open_index = || open_trade_index(environment, tuning, store, &index_files);
+    let (stages, trade_index) = match environment.threading {
+        Threading::Inline => (load_stages(snapshot, page_files, false), open_index()),
+        Threading::Threads => {
+            // Unlike netting, a load has no acknowledgements to leave half of the cores to.
+            let pool = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("load-{index}"));
+            let pool = pool.build().map_err(io::Error::other)?;
+            thread::scope(|scope| {
+                let stages =
+                    scope.spawn(|| pool.install(|| load_stages(snapshot, page_files, true)));
+                let trade_index = open_index();
+                (stages.join().expect("loading the stages panicked"), trade_index)
+            })
+        }
+    };
+    let (admission, settlement) = stages?;
+    Ok(LedgerState { index: snapshot.index, admission, settlement, trade_index: trade_index? })
+}
+
+fn load_stages(
+    snapshot: &Snapshot,
+    page_files: Vec<StoredFile>,
+    is_parallel: bool,
+) -> Result<(Admission, Settlement), ReplicaError> {
+    let mut reader = snapshot.state.open_state()?;
     let mut pages = SnapshotPageReader { files: PageFiles::open(page_files)?, error: None };
     let stages =
         Admission::read_paged_snapshot(&mut reader, Some(&mut pages)).and_then(|admission| {
-            let options = SettlementOptions {
-                is_parallel: environment.threading == Threading::Threads,
-                ..SettlementOptions::default()
-            };
+            let options = SettlementOptions { is_parallel, ..SettlementOptions::default() };
             Ok((
                 admission,
                 Settlement::read_paged_snapshot(&mut reader, Some(&mut pages), options)?,
             ))
         });
     pages.error.map_or(Ok(()), Err)?;
-    let (admission, settlement) = stages?;
-    let trade_index = open_trade_index(environment, tuning, store, &index_files)?;
-    Ok(LedgerState { index: snapshot.index, admission, settlement, trade_index })
+    Ok(stages?)
 }
 
 /// Copies the offered snapshot from `sender`, verifies it against a majority's digest, and publishes

@@ -75,8 +75,8 @@ impl CurrentSettlement {
         let open_batches = reader.collect_items::<OpenBatch, _>()?;
         reader.read_sections()?.finish()?;
         let pending_count = accepted_trade_count.saturating_sub(settled_trade_count);
-        let book = BookSnapshot::read(&mut reader)?
-            .restore_book(options.choose_parallelism(pending_count as usize));
+        let parallelism = options.choose_parallelism(pending_count as usize);
+        let book = BookSnapshot::read(&mut reader, parallelism)?.restore_book(parallelism);
         Ok(Self {
             options,
             register,

@@ -8,6 +8,7 @@ use crate::{
     close::{
         Blocker, ByMember, Close, FrozenBatch,
         decision::ShardDecision,
+        edges::CashEdges,
         frozen::{SlotKey, iter_members},
         record::{Record, convert_to_age, get_book, get_instrument},
         transfers::Net,
@@ -15,6 +16,7 @@ use crate::{
 };
 
 /// A stored trade whose blocker changed. `None` means that it did not, or does not, wait.
+#[derive(Clone, Copy)]
 pub(super) struct StoreChange {
     pub index: u32,
     pub record: Record,
@@ -118,39 +120,43 @@ impl Backlog {
             }
             changes.push(shard_changes);
         }
-        self.update_members(&changes, parallelism);
+        let Self { shards, members, edges, .. } = self;
+        update_members(
+            (shards, members, edges),
+            |shard| changes[shard].iter().copied(),
+            parallelism,
+        );
         let (actual, expected) = (self.edges.count_trades() as u64, close.counts.backlog_count);
         assert_eq!(actual, expected, "the close is of another backlog");
     }
+}
 
-    /// Updates the totals and the cash queues. `changes` is by shard.
-    pub(super) fn update_members(
-        &mut self,
-        changes: &[Vec<StoreChange>],
-        parallelism: Parallelism,
-    ) {
-        let Self { shards, members, edges, .. } = self;
-        let update_edges = || {
-            for change in changes.iter().flatten() {
-                let sign = i32::from(change.new.is_some()) - i32::from(change.old.is_some());
-                if sign != 0 {
-                    edges.update(&change.record, sign);
-                }
+/// Updates the totals and the cash queues. `iter_changes` returns those of one shard.
+pub(super) fn update_members<Changes: Iterator<Item = StoreChange> + Clone>(
+    (shards, members, edges): (&[BacklogShard], &mut [BacklogMember], &mut CashEdges),
+    iter_changes: impl Fn(usize) -> Changes + Sync,
+    parallelism: Parallelism,
+) {
+    let update_edges = || {
+        for change in (0..shards.len()).flat_map(&iter_changes) {
+            let sign = i32::from(change.new.is_some()) - i32::from(change.old.is_some());
+            if sign != 0 {
+                edges.update(&change.record, sign);
             }
-        };
-        parallelism.join(update_edges, || {
-            let member_count = members.len();
-            let parts = parallelism.map(changes.iter().enumerate(), |(shard, changes)| {
-                group_member_changes(shard, changes, member_count)
-            });
-            parallelism.map(iter_members(member_count).zip(members), |(id, member)| {
-                let new_sales = parts.iter().flat_map(|(_, new_sales)| new_sales.get(id));
-                new_sales.for_each(|it| member.unverified.grow_and_insert(it.to_index()));
-                let purchases = parts.iter().flat_map(|(purchases, _)| purchases.get(id));
-                member.update_cash_queue(purchases.copied().partition(|it| it.is_joining), shards);
-            });
+        }
+    };
+    parallelism.join(update_edges, || {
+        let member_count = members.len();
+        let parts = parallelism.map(0..shards.len(), |shard| {
+            group_member_changes(shard, iter_changes(shard), member_count)
         });
-    }
+        parallelism.map(iter_members(member_count).zip(members), |(id, member)| {
+            let new_sales = parts.iter().flat_map(|(_, new_sales)| new_sales.get(id));
+            new_sales.for_each(|it| member.unverified.grow_and_insert(it.to_index()));
+            let purchases = parts.iter().flat_map(|(purchases, _)| purchases.get(id));
+            member.update_cash_queue(purchases.copied().partition(|it| it.is_joining), shards);
+        });
+    });
 }
 
 /// A purchase that joins or leaves its buyer's cash queue.
@@ -164,16 +170,16 @@ struct QueueChange {
 /// Returns the changes of the cash queues by buyer, and the instruments of the new waiting trades by seller.
 fn group_member_changes(
     shard: usize,
-    changes: &[StoreChange],
+    changes: impl Iterator<Item = StoreChange> + Clone,
     member_count: usize,
 ) -> (ByMember<QueueChange>, ByMember<AssetId>) {
-    let purchases = changes.iter().filter(|it| [it.old, it.new].contains(&Some(Blocker::Cash)));
-    let purchases = purchases.map(|&StoreChange { index, ref record, new, .. }| {
+    let purchases = changes.clone().filter(|it| [it.old, it.new].contains(&Some(Blocker::Cash)));
+    let purchases = purchases.map(|StoreChange { index, record, new, .. }| {
         let entry = Entry { index, tag: shard as u16, debit: record.amount };
         let is_joining = new == Some(Blocker::Cash);
         (record.buyer(), QueueChange { order: record.order(), entry, is_joining })
     });
-    let new_sales = changes.iter().filter(|change| change.old.is_none()).map(|it| &it.record);
+    let new_sales = changes.filter(|change| change.old.is_none()).map(|it| it.record);
     let new_sales = new_sales.map(|it| (it.seller(), get_instrument(shard, it.book())));
     (ByMember::new(member_count, purchases), ByMember::new(member_count, new_sales))
 }

@@ -67,6 +67,21 @@ pub(in crate::close) struct Queue<const IS_GROUPED: bool> {
 }
 
 impl<const IS_GROUPED: bool> Queue<IS_GROUPED> {
+    /// `entries` come with their orders, and ascend by group and then by order.
+    pub(super) fn from_sorted(entries: &[(Entry, u128)]) -> Self {
+        // A full chunk would split at its first insertion.
+        let parts = entries.chunks(CHUNK_LENGTH - GROWTH_LENGTH).enumerate();
+        let chunks = parts.map(|(index, part)| {
+            let first_key = if index == 0 { 0 } else { Self::get_key(part[0].0.tag, part[0].1) };
+            let entries = part.iter().map(|(entry, _)| *entry).collect();
+            let mut chunk = Chunk { first_key, min_debit: NO_DEBIT, entries };
+            chunk.update_min_debit();
+            chunk
+        });
+        let max_order = entries.iter().map(|(_, order)| *order).max().unwrap_or(0);
+        Self { chunks: chunks.collect(), length: entries.len(), max_order }
+    }
+
     pub fn count_entries(&self) -> usize {
         self.length
     }

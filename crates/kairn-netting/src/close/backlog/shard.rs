@@ -55,6 +55,36 @@ pub(in crate::close) struct Book {
 }
 
 impl Book {
+    /// `indexes` are those of all the book's trades in `store`.
+    fn from_trades(store: &Store, indexes: &[u32]) -> Self {
+        let mut trades =
+            Vec::from_iter(indexes.iter().map(|index| (*index, *store.get_record(*index))));
+        trades.sort_unstable_by_key(|(_, record)| (record.buyer(), record.order()));
+        let mut entries = Vec::from_iter(
+            trades
+                .iter()
+                .map(|(index, record)| (get_purchase_entry(*index, record), record.order())),
+        );
+        let purchases = Queue::from_sorted(&entries);
+        trades.sort_unstable_by_key(|(_, record)| (record.seller(), record.order()));
+        entries.clear();
+        let sellers =
+            trades.chunk_by(|left, right| left.1.seller() == right.1.seller()).map(|sales| {
+                let mut seller = Seller::new(sales[0].1.seller());
+                for (index, record) in sales {
+                    let blocker = store.get_blocker(*index).expect("the trade is stored");
+                    let sale = get_sale_entry(*index, record, blocker);
+                    seller.add_sale(record.quantity, 1);
+                    seller.min_class = seller.min_class.min(get_size_class(sale.debit));
+                    entries.push((sale, record.order()));
+                }
+                seller
+            });
+        let mut sellers = Vec::from_iter(sellers);
+        sellers.shrink_to_fit();
+        Self { sellers, sales: Queue::from_sorted(&entries), purchases }
+    }
+
     #[inline]
     fn find_seller_index(&self, member: MemberId) -> Result<usize, usize> {
         self.sellers.binary_search_by_key(&member, |seller| seller.member)
@@ -87,16 +117,20 @@ fn get_sale_entry(index: u32, record: &Record, blocker: Blocker) -> Entry {
     Entry { index, tag: record.seller().0, debit }
 }
 
+fn get_purchase_entry(index: u32, record: &Record) -> Entry {
+    Entry { index, tag: record.buyer().0, debit: NO_DEBIT }
+}
+
 impl BacklogShard {
     pub(super) fn from_store(store: Store) -> Self {
-        let mut indexes: Vec<_> = store.iter_indexes().collect();
-        indexes.sort_by_cached_key(|index| {
-            let record = store.get_record(*index);
-            ((record.book() as u128) << 96) | record.order()
-        });
-        let mut shard = Self { store, ..Self::default() };
-        indexes.into_iter().for_each(|index| shard.enqueue_trade(index));
-        shard
+        let mut indexes_by_book = Vec::<Vec<u32>>::new();
+        for index in store.iter_indexes().filter(|index| store.get_record(*index).quantity > 0) {
+            let book = store.get_record(index).book();
+            indexes_by_book.resize_with(indexes_by_book.len().max(book + 1), Vec::new);
+            indexes_by_book[book].push(index);
+        }
+        let books = indexes_by_book.into_iter().map(|indexes| Book::from_trades(&store, &indexes));
+        Self { books: books.collect(), store, ..Self::default() }
     }
 
     pub(super) fn estimate_memory(&self) -> usize {
@@ -158,8 +192,7 @@ impl BacklogShard {
             (&mut self.books[record.book()], get_sale_entry(index, &record, blocker));
         let get_order = |entry: &Entry| self.store.get_record(entry.index).order();
         book.sales.insert(sale, record.order(), get_order);
-        let purchase = Entry { index, tag: record.buyer().0, debit: NO_DEBIT };
-        book.purchases.insert(purchase, record.order(), get_order);
+        book.purchases.insert(get_purchase_entry(index, &record), record.order(), get_order);
         let member = record.seller();
         let seller_index = book.find_seller_index(member).unwrap_or_else(|seller_index| {
             if book.sellers.len() == book.sellers.capacity() {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Backlog, BacklogMember, BacklogShard, Note, Outage, SweepCursor,
-    apply::StoreChange,
+    apply::{StoreChange, update_members},
     store::{PAGE_LENGTH, Page, Store},
 };
 use crate::{
@@ -164,13 +164,15 @@ impl Backlog {
             sweep_cursor: header.sweep_cursor,
             edges: Default::default(),
         };
-        let changes = parallelism.map(&backlog.shards, |BacklogShard { store, .. }| {
-            Vec::from_iter(store.iter_indexes().map(|index| {
+        let Self { shards, members, edges, .. } = &mut backlog;
+        let iter_changes = |shard: usize| {
+            let store = &shards[shard].store;
+            store.iter_indexes().map(|index| {
                 let (record, new) = (*store.get_record(index), store.get_blocker(index));
                 StoreChange { index, record, old: None, new }
-            }))
-        });
-        backlog.update_members(&changes, parallelism);
+            })
+        };
+        update_members((shards, members, edges), iter_changes, parallelism);
         Ok(backlog)
     }
 }

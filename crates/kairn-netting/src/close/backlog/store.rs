@@ -78,7 +78,7 @@ impl Store {
         (self.pages.len().saturating_sub(1) * PAGE_LENGTH + last_length) as u32
     }
 
-    pub fn iter_indexes(&self) -> impl Iterator<Item = u32> {
+    pub fn iter_indexes(&self) -> impl Iterator<Item = u32> + Clone {
         (0..self.index_bound()).filter(|index| self.get_blocker(*index).is_some())
     }
 

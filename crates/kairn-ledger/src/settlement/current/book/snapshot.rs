@@ -6,7 +6,7 @@ use kairn_netting::{
     Parallelism,
     close::{Backlog, BacklogSnapshot, Collector, EligibleTrade, InvalidSnapshot, TradeCopy},
 };
-use kairn_protocol::{MemberId, TradeNumber, decode, encode_into};
+use kairn_protocol::{MemberId, TradeNumber, encode_into};
 
 use super::{BatchTrades, Book, Defaults, Links, ParkedTrade, Schedule, Splits, TermsTable};
 use crate::{
@@ -92,13 +92,13 @@ impl BookSnapshot {
         self.splits.write_snapshot(writer)
     }
 
-    pub fn read(reader: &mut SnapshotReader) -> io::Result<Self> {
+    pub fn read(reader: &mut SnapshotReader, parallelism: Parallelism) -> io::Result<Self> {
         let (batch_count, is_available, is_scan_due, defaulted): (usize, _, _, _) =
             reader.read_value()?;
         let batches =
             (0..batch_count).map(|_| BatchSnapshot::read(reader)).collect::<io::Result<_>>()?;
-        let mut backlog = BacklogSnapshot { header: reader.read_value()?, pages: Vec::new() };
-        reader.read_pages(|bytes| decode(bytes).map(|page| backlog.pages.push(page)))?;
+        let header = reader.read_value()?;
+        let backlog = BacklogSnapshot { header, pages: reader.collect_pages(parallelism)? };
         let (parked, records) = (TradeMap::read_pages(reader)?, TradeMap::read_pages(reader)?);
         let cancelled = reader.collect_items::<TradeNumber, _>()?;
         Ok(Self {
