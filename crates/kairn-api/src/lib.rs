@@ -37,7 +37,9 @@ pub use memory::{MemoryListener, MemoryNetwork};
 pub use metadata::read_caller_rules;
 pub use network_config::{NetworkConfig, validate_address};
 pub use pacer::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
-pub use pair_key::{CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SealContext, SubscriptionGrant};
+pub use pair_key::{
+    CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SEAL_BYTES, SealContext, SubscriptionGrant,
+};
 pub use priority::Prioritization;
 pub use resolver::resolve_address;
 pub use server::{Caller, Listener, bind_tcp_listener, serve, serve_with_reserve};

@@ -7,7 +7,7 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use kairn_protocol::{
     Digest, HistoryEpochId, LogIndex, NetworkId, PublicKey, SecretKey, Signature, SignedCommand,
-    StreamId, encode, limits::MAX_REPLICAS,
+    StreamId, encode, encode_into, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 const TAG_BYTES: usize = 8;
 /// An authenticator is one tag for each replica that the member knows, in any order.
 pub const MAX_AUTHENTICATOR_BYTES: usize = MAX_REPLICAS * TAG_BYTES;
+/// What [`PairKey::seal_message`] appends.
+pub const SEAL_BYTES: usize = 16;
+const MAX_CONTEXT_BYTES: usize = 128;
 
 /// Identifies every byte of a [`SignedCommand`]. The digest alone does not cover the signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,7 +73,8 @@ pub enum SealContext {
 impl SealContext {
     /// GCM-SIV stays secure when a nonce repeats, as it does for two replies to one command.
     fn to_parameters(self) -> (Nonce, Aad<Vec<u8>>) {
-        let encoded = encode(&self);
+        let mut encoded = Vec::with_capacity(MAX_CONTEXT_BYTES);
+        encode_into(&self, &mut encoded);
         let nonce = *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes");
         (Nonce::assume_unique_for_key(nonce), Aad::from(encoded))
     }
@@ -130,7 +134,7 @@ impl PairKey {
 
     pub fn seal_message(&self, context: SealContext, mut message: Vec<u8>) -> Vec<u8> {
         let (nonce, associated_data) = context.to_parameters();
-        message.reserve_exact(AES_256_GCM_SIV.tag_len());
+        message.reserve_exact(SEAL_BYTES);
         (self.cipher.seal_in_place_append_tag(nonce, associated_data, &mut message))
             .expect("a message is far below the cipher's limit");
         message

@@ -5,7 +5,7 @@ mod forward;
 mod replies;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -66,7 +66,7 @@ pub(crate) struct Relay {
     /// Each signals that a member waits for its stream to show a command; see [`Self::watch_flushes`].
     flush_signals: Mutex<BTreeMap<StreamId, watch::Sender<()>>>,
     /// By member key.
-    pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
+    pair_keys: RwLock<HashMap<PublicKey, Arc<PairKey>>>,
     /// Those of each entry's commands, from the end of its preparation until `Settlement` has applied it.
     origins: Mutex<BTreeMap<LogIndex, PreparedOrigins>>,
     /// A moving average over the last few hundred entries.

@@ -1,7 +1,7 @@
 //! Takes one gateway's bundles, and sends it replies and this replica's state.
 
 use futures::StreamExt;
-use kairn_api::SealContext;
+use kairn_api::{SEAL_BYTES, SealContext};
 use kairn_consensus::Role;
 use kairn_gateway::{
     decode_bundle,
@@ -11,7 +11,10 @@ use kairn_gateway::{
     },
 };
 use kairn_http::HopStats;
-use kairn_protocol::{GatewayId, LogIndex, Principal, decode, encode, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{
+    GatewayId, LogIndex, Principal, count_encoded_bytes, decode, encode, encode_into,
+    limits::MAX_COMMAND_BYTES,
+};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
@@ -195,7 +198,9 @@ impl Link {
         let sealed = replies.into_iter().filter_map(|reply| {
             let RelayedReply { key, member_key, outcome, summary } = reply;
             let context = SealContext::Reply { command: key.command, history_epoch };
-            let sealed = get_pair_key(node, member_key)?.seal_message(context, encode(&outcome));
+            let mut message = Vec::with_capacity(count_encoded_bytes(&outcome) + SEAL_BYTES);
+            encode_into(&outcome, &mut message);
+            let sealed = get_pair_key(node, member_key)?.seal_message(context, message);
             Some((key, summary, sealed.into()))
         });
         LinkUpdate::Replies(history_epoch, sealed.collect())
