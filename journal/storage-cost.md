@@ -42,3 +42,28 @@ A node sent its books after every 16 MiB of events, which is every batch for the
 A node with an empty disk therefore reads more events, in proportion to its books.
 
 The replica left the copy in the page cache, and ext4 writes all of a file that is renamed over another. The log's next sync waited behind it. The replica now has at most two pieces of 256 KiB in the disk's queue.
+
+## Earlier events mean shorter rows
+
+A member that has a trade's event sends a match by number: 12 bytes instead of about 60, and no hash or lookup on any replica. Streams were flushed every 250 ms, so most second submissions came first.
+A stream is now flushed up to eight times as often, if each page still has 2 KiB.
+
+`market` at 200,000/s on one replica, once each: the log's thread wrote 133 bytes a trade before and 121 after, and history 80 and 82. Both include the zeros ahead of small appends, and the provisioning.
+After the change, 78% of the second submissions were by number; that was not counted before. The gain in processor time was not isolated, because the builds also differed in the ledger.
+
+## The log
+
+**The reported bytes are too high.** The benchmarks take `write_bytes` from `/proc`. With large folios, ext4 charges a whole folio each time that an append makes it dirty, but writes only the dirty blocks.
+A script appended and synced as the log does, and read the device's counters, which other processes also raise:
+
+| Bytes of an append and sync | Charged | The device wrote | Thread's time |
+|---|--:|--:|--:|
+| 20,000, to a new file | 24,134 | disturbed | 331 µs |
+| 20,000, over zeros that were written in steps of 256 KiB | 282,242 | 28,284 | 204 µs |
+| the same with `O_DIRECT` | 24,090 | 44,939 | 155 µs |
+| 100,000, over zeros | 362,196 | 109,425 | 199 µs |
+| the same with `O_DIRECT` | 104,100 | 114,388 | 226 µs |
+
+So a replica that was charged 373 bytes a trade for its log had written 121. `O_DIRECT` was not built: it saved no clear time, and the marker after each sync would become a write to the device.
+
+A purge writes two files with two syncs each, and may remove a segment. It now runs on a thread of its own, unless it empties the log. Its gain was not measured.
