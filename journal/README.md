@@ -100,6 +100,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Peak load on one core](peak.md)
 - [A million trades a second on five 8-core machines](capacity.md)
 - [What a replica's processor is spent on](replica-cost.md)
+- [What a market trade costs the ledger's three stages](stage-cost.md)
 - [What limits 10,000 members and 10,000,000 trades a second](ten-million.md)
 - [A fair TigerBeetle driver](peers.md)
 - [Measurements of releases 0.5.0 and 0.6.0](measurements-0.5.md)

@@ -11,7 +11,7 @@ use kairn_protocol::{
     PayloadParts, Principal, PublicKey, Rejection, RequestVersion, Rules, SettleEntry, Signature,
     SignedCommand, TradeDate, TradeGroup, TradeId, TradeKey, TradeReference, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
-    verify_signatures,
+    prefetch_start, verify_signatures,
 };
 
 pub(crate) use self::{
@@ -380,27 +380,24 @@ fn decode_rows(
     table: &mut LookupTable,
 ) -> Result<Vec<Option<PreparedRow>>, String> {
     let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
-    let id_prefix = TradeId::new(&group.id_prefix);
     for row in group.iter_rows() {
         let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
         if rows.len() == MAX_GROUP_TRADES {
             return Err(format!("the group has more than {MAX_GROUP_TRADES} trades"));
         }
-        // Moving an id just after its bytes were written would stall the processor.
-        let (trade_id, suffix) = match id_prefix {
-            Some(_) => (id_prefix, row.id_suffix),
-            None => (TradeId::from_parts(&group.id_prefix, row.id_suffix), &[][..]),
-        };
         let terms = row.terms;
-        let prepared = rows.push_mut(trade_id.map(|trade_id| PreparedRow {
-            trade_id,
+        let prepared = rows.push_mut(Some(PreparedRow {
+            trade_id: TradeId::PLACEHOLDER,
             terms,
             terms_hash: 0,
             is_unmatched: false,
             is_held_by: [false; 2],
             lookup_index: 0,
         }));
-        if !prepared.as_mut().is_some_and(|row| row.trade_id.append_suffix(suffix)) {
+        if !prepared
+            .as_mut()
+            .is_some_and(|it| it.trade_id.set_parts(&group.id_prefix, row.id_suffix))
+        {
             *prepared = None;
         }
     }
@@ -434,15 +431,14 @@ impl LookupTable {
     fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
         let Self { lookups, indexes, hasher } = self;
         let lookup = (trade_date, key);
-        let entry = indexes.entry(
-            hasher.hash_one(lookup),
-            |index| lookups[*index as usize] == lookup,
-            |index| hasher.hash_one(lookups[*index as usize]),
-        );
-        let entry = entry.or_insert_with(|| {
-            lookups.push(lookup);
-            lookups.len() as u32 - 1
-        });
-        *entry.get()
+        let hash = hasher.hash_one(lookup);
+        if let Some(index) = indexes.find(hash, |index| lookups[*index as usize] == lookup) {
+            return *index;
+        }
+        let index = lookups.len() as u32;
+        indexes.insert_unique(hash, index, |index| hasher.hash_one(lookups[*index as usize]));
+        prefetch_start(lookups.spare_capacity_mut().get(16..17).unwrap_or_default());
+        lookups.push(lookup);
+        index
     }
 }

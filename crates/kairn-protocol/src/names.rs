@@ -196,8 +196,22 @@ fn is_upper_case_alphanumeric(byte: &u8) -> bool {
 /// Returns whether `trade_id` has 1 to 52 printable ASCII characters.
 #[inline]
 pub fn is_valid_trade_id(trade_id: &[u8]) -> bool {
-    (1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len())
-        && trade_id.iter().fold(true, |is_valid, byte| is_valid & (b' '..=b'~').contains(byte))
+    #[inline(always)]
+    fn is_printable(bytes: &[u8]) -> bool {
+        bytes.iter().fold(true, |is_valid, byte| is_valid & (b' '..=b'~').contains(byte))
+    }
+    const { assert!(MAX_TRADE_ID_BYTES <= 64) };
+    let Some(last_start) =
+        trade_id.len().checked_sub(16).filter(|it| it + 16 <= MAX_TRADE_ID_BYTES)
+    else {
+        return (1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len()) && is_printable(trade_id);
+    };
+    // Four vectors, which may overlap, cover each of these lengths without a branch.
+    let mut is_valid = true;
+    for start in [0, 16, 32, 48] {
+        is_valid &= is_printable(&trade_id[start.min(last_start)..][..16]);
+    }
+    is_valid
 }
 
 /// A UTC date, as days since 1970-01-01. It is written as `YYYY-MM-DD`.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Side, Trade, TradeDate, TradeId, TradeKey, tagged::define_tagged_fields,
-    trade::hash_short_message,
+    Digest, Side, Trade, TradeDate, TradeId, TradeKey, short_message::ShortMessage,
+    tagged::define_tagged_fields,
 };
 
 define_tagged_fields! {
@@ -73,15 +73,29 @@ impl Trade {
         MatchDigest((self.hash_terms(trade_date, key, optional) as u64).to_le_bytes())
     }
 
-    #[inline]
-    fn hash_terms(&self, date: TradeDate, key: TradeKey, optional: Option<&OptionalTerms>) -> u128 {
+    #[inline(always)]
+    pub(crate) fn pack_terms(
+        &self,
+        date: TradeDate,
+        key: TradeKey,
+        optional: Option<&OptionalTerms>,
+    ) -> [[u8; 8]; 6] {
         let parties = u64::from(self.buyer.0) << 16 | u64::from(self.seller.0);
         let names = u64::from(self.instrument.0) << 32 | parties;
         let dates = u64::from(date.0) | optional.map_or(0, OptionalTerms::pack_scalars) << 16;
         let words = [key.0 as u64, (key.0 >> 64) as u64, dates, names, self.quantity, self.amount];
-        let words = words.map(u64::to_le_bytes);
+        let mut bytes = [[0; 8]; 6];
+        for (bytes, word) in bytes.iter_mut().zip(words) {
+            *bytes = word.to_le_bytes();
+        }
+        bytes
+    }
+
+    #[inline]
+    fn hash_terms(&self, date: TradeDate, key: TradeKey, optional: Option<&OptionalTerms>) -> u128 {
+        let words = self.pack_terms(date, key, optional);
         match optional.filter(|terms| terms.after.is_some()) {
-            None => hash_short_message(words.as_flattened(), size_of_val(&words)),
+            None => ShortMessage::new(words.as_flattened()).compute_hash(),
             Some(terms) => {
                 let digest = Digest::hash_value("kairn optional terms", &(words, terms));
                 u128::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))

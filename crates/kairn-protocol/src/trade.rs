@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AssetId, DecodeError, MemberId, TradeDate, TradeNumber, decode_next, encode_into,
-    limits::MAX_TRADE_ID_BYTES,
+    limits::MAX_TRADE_ID_BYTES, short_message::ShortMessage,
 };
 
 /// An accepted trade, as it is netted.
@@ -139,22 +139,29 @@ impl TradeId {
     /// Returns `None` unless `prefix` and `suffix` together are a valid trade id.
     #[inline]
     pub fn from_parts(prefix: &[u8], suffix: &[u8]) -> Option<Self> {
-        let length = prefix.len() + suffix.len();
-        let mut bytes = [0; MAX_TRADE_ID_BYTES];
-        let (head, tail) = bytes.get_mut(..length)?.split_at_mut(prefix.len());
-        head.copy_from_slice(prefix);
-        tail.copy_from_slice(suffix);
-        crate::is_valid_trade_id(&bytes[..length]).then_some(Self { length: length as u8, bytes })
+        let mut trade_id = Self::PLACEHOLDER;
+        trade_id.set_parts(prefix, suffix).then_some(trade_id)
     }
 
-    /// Appends `suffix` in place. It returns false, and changes nothing, if the id would be invalid.
+    /// An id for [`Self::set_parts`] to overwrite.
+    pub const PLACEHOLDER: Self = {
+        let mut bytes = [0; MAX_TRADE_ID_BYTES];
+        bytes[0] = b'?';
+        Self { length: 1, bytes }
+    };
+
+    /// Like [`Self::from_parts`], in place, because moving an id just after its bytes were written stalls the
+    /// processor. It returns false, and changes nothing, if the id would be invalid.
     #[inline(always)]
-    pub fn append_suffix(&mut self, suffix: &[u8]) -> bool {
-        let free_bytes = self.bytes[self.length.into()..].get_mut(..suffix.len());
-        let is_valid = suffix.is_empty() || crate::is_valid_trade_id(suffix);
-        let Some(free_bytes) = free_bytes.filter(|_| is_valid) else { return false };
-        free_bytes.copy_from_slice(suffix);
-        self.length += suffix.len() as u8;
+    pub fn set_parts(&mut self, prefix: &[u8], suffix: &[u8]) -> bool {
+        let length = prefix.len() + suffix.len();
+        let is_valid = |part: &[u8]| part.is_empty() || crate::is_valid_trade_id(part);
+        if !((1..=MAX_TRADE_ID_BYTES).contains(&length) && is_valid(prefix) && is_valid(suffix)) {
+            return false;
+        }
+        *self = Self { length: length as u8, bytes: [0; MAX_TRADE_ID_BYTES] };
+        self.bytes[..prefix.len()].copy_from_slice(prefix);
+        self.bytes[prefix.len()..length].copy_from_slice(suffix);
         true
     }
 
@@ -177,25 +184,15 @@ impl TradeId {
     #[inline]
     pub fn compute_key(&self) -> TradeKey {
         // A trade id fits one block, which SHA instructions compress faster than BLAKE3 can.
-        TradeKey(hash_short_message(&self.bytes, self.length.into()))
+        let mut message = ShortMessage::new(&[]);
+        self.write_message(&mut message);
+        TradeKey(message.compute_hash())
     }
-}
 
-/// Returns the first 16 bytes, little-endian, of the SHA-256 digest of `bytes[..length]`. Any other
-/// bytes must be 0. For one block, the library's buffering costs half as much as its compression.
-#[inline(always)]
-pub(crate) fn hash_short_message(bytes: &[u8], length: usize) -> u128 {
-    let mut state = [
-        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
-        0x5be0cd19,
-    ];
-    let mut block = [0; 64];
-    block[..55][..bytes.len()].copy_from_slice(bytes);
-    block[length] = 0x80;
-    block[56..].copy_from_slice(&(8 * length as u64).to_be_bytes());
-    sha2::block_api::compress256(&mut state, &[block]);
-    let words = state[..4].iter().rev();
-    words.fold(0, |digest, word| digest << 32 | u128::from(word.swap_bytes()))
+    #[inline(always)]
+    pub(crate) fn write_message(&self, message: &mut ShortMessage) {
+        message.set_bytes(&self.bytes, self.length.into());
+    }
 }
 
 impl std::fmt::Display for TradeId {
@@ -282,7 +279,7 @@ impl TradeKey {
         let [instrument, quantity, amount] = encode_terms(terms);
         let [low, high] = [self.0 as u64, (self.0 >> 64) as u64].map(u64::to_le_bytes);
         let words = [low, high, instrument, quantity, amount];
-        hash_short_message(words.as_flattened(), size_of_val(&words)) as u64
+        ShortMessage::new(words.as_flattened()).compute_hash() as u64
     }
 
     /// Returns the hash of rules 1, for which a counterparty can construct collisions.
@@ -320,6 +317,25 @@ impl IndexChecksum {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn id_is_invalid_with_one_unprintable_byte_at_any_position() {
+        for length in 0..=70 {
+            let bytes = vec![b'~'; length];
+            let is_valid = |bytes: &[u8]| {
+                let results = [0, length / 2, length]
+                    .map(|it| TradeId::from_parts(&bytes[..it], &bytes[it..]));
+                assert!(results.iter().all(|it| *it == results[0]), "{bytes:?}");
+                results[0].is_some_and(|it| it.as_bytes() == bytes)
+            };
+            assert_eq!(is_valid(&bytes), (1..=MAX_TRADE_ID_BYTES).contains(&length));
+            for (index, byte) in (0..length).flat_map(|it| [(it, 0x1f), (it, 0x7f), (it, 0xa0)]) {
+                let mut bytes = bytes.clone();
+                bytes[index] = byte;
+                assert!(!is_valid(&bytes), "{bytes:?}");
+            }
+        }
+    }
 
     #[test]
     fn key_of_every_id_length_is_its_sha256_digest() {

@@ -2,7 +2,7 @@
 
 use kairn_protocol::{
     HistoryEpochId, MatchDigest, MemberId, OptionalTerms, RequestVersion, Row, RowGroup, TermsRow,
-    TradeDate, TradeId, TradeKey, TradeNumber, TradeTerms, limits::MAX_GROUP_TRADES,
+    TradeDate, TradeId, TradeKey, TradeNumber, TradeTerms, hash_rows, limits::MAX_GROUP_TRADES,
     prefetch_start,
 };
 
@@ -97,12 +97,13 @@ impl PreparedRowGroup {
             };
             prepared.kinds.push(kind);
         }
-        for row in &mut prepared.terms_rows {
-            let key = row.trade_id.compute_key();
-            let trade = row.terms.to_trade(submitter, TradeNumber(0));
+        let get_trade = |row: &RowTerms| row.terms.to_trade(submitter, TradeNumber(0));
+        let store_hashes = |row: &mut RowTerms, key: TradeKey, plain_digest| {
             row.terms_hash = key.summarize_terms(&row.terms);
-            row.match_digest =
-                trade.compute_match_digest(trade_date, key, row.optional_terms.as_deref());
+            row.match_digest = match row.optional_terms.as_deref() {
+                None => plain_digest,
+                terms => get_trade(row).compute_match_digest(trade_date, key, terms),
+            };
             row.lookup_index = add_lookup(trade_date, key);
             if let Some(optional_terms) = &row.optional_terms {
                 row.terms_hash = u64::from_le_bytes(row.match_digest.0) | 1 << 63;
@@ -110,7 +111,8 @@ impl PreparedRowGroup {
                     row.predecessor_index = add_lookup(*date, trade_id.compute_key());
                 }
             }
-        }
+        };
+        hash_rows(&mut prepared.terms_rows, trade_date, |it| &it.trade_id, get_trade, store_hashes);
         Ok(prepared)
     }
 
@@ -119,10 +121,12 @@ impl PreparedRowGroup {
     fn push_terms_row(&mut self, row: TermsRow<&[u8]>, id_prefix: &[u8]) -> RowKind {
         let TermsRow { id, terms, optional_terms, version, is_held, ignores_conflict } = row;
         self.highest_version = self.highest_version.max(version);
-        let Some(trade_id) = TradeId::from_parts(id_prefix, id) else { return RowKind::InvalidId };
-        self.terms_rows.push(RowTerms {
-            trade_id,
-            terms,
+        // A copy of the whole value would wait for the stores of its fields.
+        let TradeTerms { side, counterparty, instrument, quantity, amount } = terms;
+        prefetch_start(self.terms_rows.spare_capacity_mut().get(4..5).unwrap_or_default());
+        let row = self.terms_rows.push_mut(RowTerms {
+            trade_id: TradeId::PLACEHOLDER,
+            terms: TradeTerms { side, counterparty, instrument, quantity, amount },
             optional_terms,
             version,
             is_held,
@@ -132,6 +136,10 @@ impl PreparedRowGroup {
             lookup_index: 0,
             predecessor_index: 0,
         });
+        if !row.trade_id.set_parts(id_prefix, id) {
+            self.terms_rows.pop();
+            return RowKind::InvalidId;
+        }
         RowKind::Terms
     }
 

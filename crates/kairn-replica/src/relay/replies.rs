@@ -84,7 +84,8 @@ pub(crate) fn prepare_payloads<'a>(
         endorsements.push(decoded.1);
     }
     let find_endorsed_key = |[entry_index, command_index]: [usize; 2], digest, signature| {
-        let endorsement = endorsements[entry_index].get(command_index)?.as_ref()?;
+        let endorsement = endorsements[entry_index].get(command_index)?.as_ref();
+        let endorsement = endorsement.filter(|it| !it.authenticator.is_empty())?;
         let (key, command) = (endorsement.member_key, CommandId { digest, signature });
         get_pair_key(node, key)?
             .verify_authenticator(&command, &endorsement.authenticator)
