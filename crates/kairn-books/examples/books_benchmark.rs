@@ -5,6 +5,9 @@
 //! Both parties submit each trade, and 2% of the matches miss their batch. After some funded batches, the dealer's
 //! sales fail until `WAITING_TRADES` wait, of which it holds `HELD_TRADES`. In each later batch 3% of its trades fail,
 //! and deposits let about as many of the waiting ones settle.
+//!
+//! With the arguments `opening [BATCH_TRADES [DATED_TRADES]]`, the trades have the next business date instead. They
+//! wait through a cut-off and a night, and 5% of them fail at the opening.
 
 use std::{
     sync::OnceLock,
@@ -52,6 +55,8 @@ struct Market {
     /// The archive can hold a checkpoint while the books go on, which makes them copy what they change.
     stored_checkpoint: Option<Checkpoint>,
     trade_count: u64,
+    /// That of the new trades.
+    settlement_date: Option<TradeDate>,
     rng: ChaCha8Rng,
 }
 
@@ -76,6 +81,7 @@ impl Market {
             matches: vec![Vec::new(); MEMBER_COUNT.into()],
             stored_checkpoint: None,
             trade_count: 0,
+            settlement_date: None,
             rng: ChaCha8Rng::seed_from_u64(1),
         };
         market.provision_network();
@@ -159,11 +165,15 @@ impl Market {
                     trade_date,
                     trade_id,
                     terms,
+                    optional_terms,
                     ..
                 }) => {
                     let trade = terms.to_trade(member, number);
-                    let digest =
-                        trade.compute_match_digest(trade_date, trade_id.compute_key(), None);
+                    let digest = trade.compute_match_digest(
+                        trade_date,
+                        trade_id.compute_key(),
+                        Some(&optional_terms),
+                    );
                     self.matches[member.to_index()].push(Row::Match { number, digest });
                 }
                 _ => {}
@@ -198,7 +208,10 @@ impl Market {
                 trade.to_terms(submitter),
                 RequestVersion(1),
             );
-            rows[submitter.to_index()].push(Row::Terms(row));
+            let optional_terms = self.settlement_date.map(|date| {
+                Box::new(OptionalTerms { settlement_date: Some(date), ..Default::default() })
+            });
+            rows[submitter.to_index()].push(Row::Terms(TermsRow { optional_terms, ..row }));
         }
         (0..).zip(rows).for_each(|(id, rows)| self.submit_rows(MemberId(id), &rows));
         for member in (0..MEMBER_COUNT).map(MemberId) {
@@ -233,7 +246,8 @@ impl Market {
         let batch_id = pipeline.collecting_batch();
         self.apply_entry(Entry::Freeze { batch_id, time_ms: pipeline.next_close_ms.unwrap_or(0) });
         let [call_time, _] = self.read_events();
-        for (id, call_digest) in (0..).zip(self.call_digests.clone()) {
+        let is_open = self.books.get_business_day().is_none_or(|day| day.is_open);
+        for (id, call_digest) in (0..).zip(self.call_digests.clone()).filter(|_| is_open) {
             let answer = BatchAuthorisation {
                 batch_id,
                 call_digest,
@@ -278,6 +292,8 @@ impl Market {
             "shortfalls",
             measure_time("their snapshot", || self.books.prepare_shortfalls()),
         );
+        measure_time("fails", || self.books.iter_fails().count());
+        measure_time("splits by policy", || self.books.take_snapshot().list_deliverable_splits());
         measure_time("projection", || self.books.take_snapshot().compute_exposures());
         let encoded = measure_time("encoding the checkpoint", || encode(self.books.checkpoint()));
         println!("its size: {} MB", encoded.len() / 1_000_000);
@@ -297,11 +313,40 @@ fn measure_time<T>(name: &str, run: impl FnOnce() -> T) -> T {
     result
 }
 
+fn measure_opening(mut market: Market, batch_trades: usize, dated_trades: usize) {
+    let days = [0, 1].map(|day_count| {
+        let noon_ms = START_TIME_MS + day_count * DAY_MS;
+        CalendarDay {
+            date: TradeDate::from_time_ms(noon_ms),
+            opening_ms: noon_ms,
+            cutoff_ms: noon_ms + DAY_MS / 4,
+        }
+    });
+    market.execute(Principal::Operator, Command::SetCalendar(days.to_vec()));
+    market.settlement_date = Some(days[1].date);
+    let run_empty_batch = |market: &mut Market| market.run_batch(0, 0.0);
+    market.measure_batches("dated", dated_trades.div_ceil(batch_trades), |it| {
+        it.run_batch(batch_trades, 0.05)
+    });
+    market.measure_batches("idle", MEASURED_BATCHES, run_empty_batch);
+    market.settlement_date = None;
+    market.measure_batches("undated", MEASURED_BATCHES, |it| it.run_batch(batch_trades, 0.03));
+    market.measure_reads();
+    market.execute(Principal::Operator, Command::SetSchedule { first_close_ms: days[0].cutoff_ms });
+    market.measure_batches("cut-off", 1, run_empty_batch);
+    market.measure_batches("closed", MEASURED_BATCHES, run_empty_batch);
+    market
+        .execute(Principal::Operator, Command::SetSchedule { first_close_ms: days[1].opening_ms });
+    market.measure_batches("opening", 1, run_empty_batch);
+}
+
 fn main() {
-    let [batch_trades, waiting_trades, held_trades] =
-        [(1, 120_000), (2, 3_000_000), (3, 0)].map(|(index, default)| {
+    let is_opening = std::env::args().nth(1).is_some_and(|text| text == "opening");
+    let default_count = if is_opening { 7_500_000 } else { 3_000_000 };
+    let [batch_trades, waiting_trades, held_trades] = [(1, 120_000), (2, default_count), (3, 0)]
+        .map(|(index, default)| {
             std::env::args()
-                .nth(index)
+                .nth(index + usize::from(is_opening))
                 .map_or(default, |text| text.parse::<usize>().expect("an integer"))
         });
     let mut market = Market::new();
@@ -309,6 +354,9 @@ fn main() {
     println!(
         "median / maximum in ms: trades, call, statement until finality, whole statement; pending trades"
     );
+    if is_opening {
+        return measure_opening(market, batch_trades, waiting_trades);
+    }
     market.measure_batches("funded", MEASURED_BATCHES, |it| it.run_batch(batch_trades, 0.0));
     let batch_count = waiting_trades.div_ceil(batch_trades).max(1);
     market.measure_batches("failing", batch_count, |it| it.run_batch(batch_trades, 1.0));

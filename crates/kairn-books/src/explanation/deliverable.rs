@@ -1,16 +1,15 @@
 //! The parts of failed sales that the member's balances can deliver.
 
-use kairn_protocol::{
-    AssetId, RollReason, Side, SplitRequest, compute_child_sizes, limits::MAX_SPLITS,
-};
+use kairn_protocol::{AssetId, Side, SplitRequest, compute_child_sizes, limits::MAX_SPLITS};
 use rustc_hash::FxHashMap;
 
 use super::BooksSnapshot;
 use crate::{backlog::is_shortage, trade_table::TradeTable};
 
 impl BooksSnapshot {
-    /// Returns at most one split for each instrument: that of the oldest sale with `allows_partial` that lacked
-    /// securities, for the balance that no sale can take whole.
+    /// Returns at most one split for each instrument: that of the oldest sale with `allows_partial` that rolled and
+    /// exceeds the balance, for the balance that no sale can take whole. If both parties lack cover, the roll reason
+    /// can name either.
     pub fn list_deliverable_splits(&self) -> Vec<SplitRequest> {
         let due_date = self.account.current.dates.get_due_date();
         let tables = self.backlog.iter_tables().filter(|table| table.get_summary().has_shortage);
@@ -36,7 +35,7 @@ impl BooksSnapshot {
             if terms.quantity <= *balance {
                 *balance -= terms.quantity;
             } else if *balance > 0
-                && table.get_roll_reason(index) == Some(RollReason::OwnSecurities)
+                && table.get_roll_reason(index).is_some_and(is_shortage)
                 && table.get_rows().get_optional_terms(index).is_some_and(|it| it.allows_partial)
             {
                 candidates.push((table, index));

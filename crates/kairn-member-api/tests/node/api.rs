@@ -13,7 +13,7 @@ use crate::{fixture::*, process_fixture::*};
 /// Not representable as a JSON number in JavaScript.
 const LARGE_AMOUNT: u64 = (1 << 53) + 1;
 
-async fn send_json(
+pub async fn send_json(
     member: &MemberProcess,
     method: Method,
     path: &str,

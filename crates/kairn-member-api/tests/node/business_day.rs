@@ -6,7 +6,7 @@ use kairn_member::verify_daily_statement;
 use kairn_member_api::{ApiClient, format_trade_file, types::*};
 use kairn_protocol::{CalendarDay, Command, DAY_MS, TradeDate};
 
-use crate::{fixture::*, process_fixture::*};
+use crate::{api::send_json, fixture::*, process_fixture::*};
 
 const HOUR_MS: u64 = DAY_MS / 24;
 
@@ -335,7 +335,6 @@ async fn successor_follows_its_predecessor_in_any_order_of_rows_and_is_cancelled
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "under investigation"]
 async fn queued_terms_survive_a_restart_and_a_successor_waits_for_its_corrected_predecessor() {
     let fixture = ProcessFixture::start_today().await;
     let config = MemberProcess::start(fixture.create_config(SELLER)).await.stop().await;
@@ -347,8 +346,13 @@ async fn queued_terms_survive_a_restart_and_a_successor_waits_for_its_corrected_
         ..fixture.create_trade("CLOSE", 5)
     };
     let trades = [fixture.create_trade("OPEN", 0), fixture.create_trade("OPEN", 7), successor];
-    let api = seller.api.clone();
-    let submission = tokio::spawn(async move { api.submit_trades(&trades).await });
+    let body = serde_json::json!({ "trades": trades });
+    let path = "/v1/trades?timeout_ms=0";
+    wait_until(async || {
+        let (_, text) = send_json(&seller, reqwest::Method::POST, path, None, body.clone()).await;
+        (text.matches(r#""status":"queued""#).count() == 3).then_some(())
+    })
+    .await;
     let queued =
         wait_until(async || seller.api.list_queued().await.ok().filter(|it| it.total_count == 3))
             .await;
@@ -359,7 +363,6 @@ async fn queued_terms_survive_a_restart_and_a_successor_waits_for_its_corrected_
             && text.ends_with(&expected),
         "{text}"
     );
-    submission.abort();
     seller.stop().await;
 
     let seller = MemberProcess::start(config).await;

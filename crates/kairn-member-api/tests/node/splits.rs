@@ -125,7 +125,6 @@ async fn children_replace_the_parent_and_follow_its_instructions() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "under investigation"]
 async fn policy_splits_once_for_each_deliverable_balance() {
     let fixture = ProcessFixture::start_today().await;
     let mut config = fixture.create_config(SELLER);
