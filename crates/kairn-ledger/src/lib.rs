@@ -31,7 +31,7 @@ mod settlement;
 mod snapshot;
 mod trade_map;
 
-pub use admission::{Admission, AdmissionOutput, ExpectedMatches};
+pub use admission::{Admission, AdmissionOutput, BusinessClock, ExpectedMatches};
 pub use admitted::{AdmittedEntry, Reply};
 pub use book_change::FinalTotals;
 pub use directory::{Directory, InvalidGenesis};

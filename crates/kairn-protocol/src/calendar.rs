@@ -44,6 +44,28 @@ pub struct CalendarView {
     pub unconfirmed_time_ms: Option<u64>,
 }
 
+/// The state of a network that has a calendar, as status pages show it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BusinessStatus {
+    pub is_open: bool,
+    /// The date in progress, or else the next to open, as `YYYY-MM-DD`. It is `None` after the calendar's end.
+    pub date: Option<String>,
+    /// The Unix time of that date's cut-off if the network is open, and otherwise of its opening.
+    pub until_ms: Option<u64>,
+}
+
+impl CalendarView {
+    /// Returns `None` until a batch has frozen under a calendar.
+    pub fn to_status(&self) -> Option<BusinessStatus> {
+        let (is_open, day) = (self.business_day?.stays_open(), self.days.as_ref()?.first());
+        Some(BusinessStatus {
+            is_open,
+            date: day.map(|day| day.date.to_string()),
+            until_ms: day.map(|day| if is_open { day.cutoff_ms } else { day.opening_ms }),
+        })
+    }
+}
+
 /// Checks the rules that [`crate::Command::SetCalendar`] has in any state. The error has the index of
 /// the first invalid day, if a day is the cause.
 pub fn validate_calendar(days: &[CalendarDay]) -> Result<(), (Option<usize>, String)> {

@@ -5,7 +5,9 @@ use std::sync::{Arc, atomic::AtomicBool};
 use kairn_consensus::Consensus;
 use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
-use kairn_ledger::{Admission, Directory, FinalTotals, Proposal, Settlement, SettlementOptions};
+use kairn_ledger::{
+    Admission, BusinessClock, Directory, FinalTotals, Proposal, Settlement, SettlementOptions,
+};
 use kairn_platform::{Environment, UsageHistory};
 use kairn_protocol::{
     Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, ReplicaKey, Rules,
@@ -75,6 +77,8 @@ pub(crate) struct Node {
     pub funding_answers: Mutex<FundingAnswers>,
     /// See [`Admission::list_signer_sets`].
     pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
+    /// A copy of that of `Admission`, whose lock a large entry can hold for long.
+    pub business_clock: Mutex<BusinessClock>,
     /// The index of history's newest funding calls or statements, which subscribers get without delay.
     pub urgent_index: watch::Sender<LogIndex>,
     /// Whether the replica is in contact with a majority and has caught up. It then answers
@@ -106,6 +110,8 @@ pub(crate) struct AdmissionProgress {
 pub(crate) struct SettlementProgress {
     pub index: LogIndex,
     pub settled_trade_count: u64,
+    /// See [`Settlement::find_awaited_date`].
+    pub awaited_date: Option<TradeDate>,
 }
 
 impl Node {

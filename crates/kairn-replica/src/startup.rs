@@ -243,6 +243,7 @@ pub(crate) async fn run_replica_with_console(
         settlement_progress: watch::Sender::default(),
         pipeline: watch::Sender::default(),
         signer_sets: Mutex::default(),
+        business_clock: Mutex::default(),
         urgent_index: watch::Sender::default(),
         is_serving: watch::Sender::default(),
         funding_answers: Mutex::default(),

@@ -67,6 +67,9 @@ struct Arguments {
     /// The number of further batches, without new trades.
     #[arg(long, default_value_t = 0)]
     idle_batches: u64,
+    /// Gives every trade the next date, and opens that after the last batch.
+    #[arg(long)]
+    opening: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
@@ -107,6 +110,9 @@ struct Stages {
     next_sequences: HashMap<(Principal, bool), u64>,
     /// Chains the events of the control entries, to compare runs.
     events_digest: Digest,
+    optional_terms: Option<Box<OptionalTerms>>,
+    /// That of each `Freeze`.
+    time_ms: u64,
 }
 
 impl Stages {
@@ -188,7 +194,8 @@ impl Stages {
             return Command::SubmitTrades(TradeGroup::pack(TradeDate(0), trades));
         }
         let rows = Vec::from_iter(trades.map(|(trade_id, terms)| {
-            Row::Terms(TermsRow::new(TradeId::new(trade_id).unwrap(), terms, RequestVersion(1)))
+            let row = TermsRow::new(TradeId::new(trade_id).unwrap(), terms, RequestVersion(1));
+            Row::Terms(TermsRow { optional_terms: self.optional_terms.clone(), ..row })
         }));
         Command::SubmitRows(RowGroup::pack(TradeDate(0), 0, rows.iter()))
     }
@@ -272,6 +279,10 @@ fn provision_stages(
         next_sequences: HashMap::new(),
         books: MemberBooks::new(&genesis, scenario.members.len(), !arguments.no_books),
         events_digest: Digest::ZERO,
+        optional_terms: arguments.opening.then(|| {
+            Box::new(OptionalTerms { settlement_date: Some(TradeDate(1)), ..Default::default() })
+        }),
+        time_ms: 0,
     };
     stages.execute(&commands.collect::<Vec<_>>());
     stages
@@ -302,7 +313,7 @@ fn finish_batch(
     let [prepare, admission, collect] =
         [prepare, admission, settlement].map(|time| time.as_secs_f64() * 1e9 / trade_count);
     let books_ns = stages.books.read_events().as_secs_f64() * 1e9 / trade_count;
-    let (freeze_ms, _) = stages.time_entry(Entry::Freeze { batch_id, time_ms: 0 });
+    let (freeze_ms, _) = stages.time_entry(Entry::Freeze { batch_id, time_ms: stages.time_ms });
     let mut close_preparation = Duration::ZERO;
     while is_prepared && measure(&mut close_preparation, || stages.settlement.prepare_close()) {}
     let [ahead_ms, funding_ms] =
@@ -362,6 +373,29 @@ fn time_snapshot(stages: &Stages) {
     );
 }
 
+fn read_resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
+/// `start_bytes` is the resident memory before the first trade.
+fn measure_opening(
+    stages: &mut Stages,
+    workload: &Workload,
+    arguments: &Arguments,
+    start_bytes: u64,
+) {
+    let added_bytes = read_resident_bytes().saturating_sub(start_bytes);
+    let trade_count = stages.settlement.pending_trade_count().max(1);
+    println!("{trade_count} trades wait, at {} resident bytes each", added_bytes / trade_count);
+    stages.time_ms = DAY_MS;
+    stages.execute(&[(Principal::Operator, Command::ConfirmTime { time_ms: DAY_MS })]);
+    for _ in 0..2 {
+        finish_batch(stages, workload, stages.admission.pipeline().collecting_batch(), arguments);
+    }
+}
+
 fn run_benchmark(arguments: &Arguments) {
     let spec = WorkloadSpec {
         rate: arguments.rate,
@@ -397,6 +431,7 @@ fn run_benchmark(arguments: &Arguments) {
     };
     let mut sources: Vec<_> = members.map(|it| (it, generate_trades(it).peekable())).collect();
     let mut deposits = workload.generate_deposits().peekable();
+    let start_bytes = read_resident_bytes();
 
     println!(
         "{:51} | ns a trade{:12} | ms a batch{:52} | books of all members{:6} | readmission",
@@ -448,6 +483,10 @@ fn run_benchmark(arguments: &Arguments) {
     }
     for batch in 1..=arguments.idle_batches {
         finish_batch(&mut stages, &workload, BatchId(arguments.batches + batch), arguments);
+    }
+    if arguments.opening {
+        drop(sources);
+        measure_opening(&mut stages, &workload, arguments, start_bytes);
     }
     println!("digest of the control entries' events: {}", stages.events_digest);
     time_snapshot(&stages);

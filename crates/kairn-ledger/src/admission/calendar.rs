@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 /// A day's last batch settles nothing if it freezes this long, and an interval, after the cut-off.
 const CUTOFF_TOLERANCE_MS: u64 = 60_000;
 
+/// A clone shares the calendar.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct BusinessClock {
+pub struct BusinessClock {
     /// `None` stands for the ledger's clock, until the first `Freeze` of rules 6.
     confirmed_time_ms: Option<u64>,
     /// The time of the last `Freeze`, unless that was confirmed.
@@ -31,20 +32,20 @@ struct Calendar {
 }
 
 impl BusinessClock {
-    pub fn get_due_date(&self) -> TradeDate {
+    pub(super) fn get_due_date(&self) -> TradeDate {
         self.due_date
     }
 
-    pub fn confirm_time(&mut self, time_ms: u64) {
+    pub(super) fn confirm_time(&mut self, time_ms: u64) {
         self.confirmed_time_ms = Some(time_ms);
     }
 
     /// A close that the operator has scheduled is no jump.
-    pub fn confirm_schedule(&mut self, first_close_ms: u64, ledger_time_ms: u64) {
+    pub(super) fn confirm_schedule(&mut self, first_close_ms: u64, ledger_time_ms: u64) {
         self.confirm_time(self.confirmed_time_ms.unwrap_or(ledger_time_ms).max(first_close_ms));
     }
 
-    pub fn set_calendar(
+    pub(super) fn set_calendar(
         &mut self,
         mut days: Vec<CalendarDay>,
         ledger_time_ms: u64,
@@ -78,7 +79,7 @@ impl BusinessClock {
 
     /// Returns the day of the batch that freezes at `time_ms`, if there is a calendar. `ledger_time_ms` is
     /// the ledger's clock before that `Freeze`.
-    pub fn date_batch(
+    pub(super) fn date_batch(
         &mut self,
         time_ms: u64,
         ledger_time_ms: u64,

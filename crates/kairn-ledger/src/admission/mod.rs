@@ -27,9 +27,8 @@ use kairn_protocol::{
     TradeNumber, TradeRecord,
 };
 
-pub use self::intake::ExpectedMatches;
+pub use self::{calendar::BusinessClock, intake::ExpectedMatches};
 use self::{
-    calendar::BusinessClock,
     control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
     intake::TradeIntake,
@@ -379,6 +378,10 @@ impl Admission {
             time_ms: self.time_ms(),
             retention_floor: self.retention_floor(),
         }
+    }
+
+    pub fn business_clock(&self) -> &BusinessClock {
+        &self.business_clock
     }
 
     pub fn to_calendar_view(&self) -> CalendarView {

@@ -3,6 +3,7 @@
 //! It has its own thread and runtime, so no request takes a worker of the replica's runtime. Only
 //! `/v1/backlog` takes a stage's lock.
 
+mod calendar_problems;
 mod defaults;
 mod health;
 mod metrics;

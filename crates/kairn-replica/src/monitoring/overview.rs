@@ -8,8 +8,8 @@ use axum::{
     http::StatusCode,
 };
 use kairn_protocol::{
-    BatchId, BatchReport, BatchTimings, Exclusion, GatewayView, HistoryCopies, MemberId, Problem,
-    ReplicaId,
+    BatchId, BatchReport, BatchTimings, BusinessStatus, Exclusion, GatewayView, HistoryCopies,
+    MemberId, Problem, ReplicaId,
 };
 use serde::Serialize;
 
@@ -36,6 +36,7 @@ pub(super) struct Overview {
     time_ms: u64,
     is_serving: bool,
     problems: Vec<Problem>,
+    business_day: Option<BusinessStatus>,
     batch_interval_ms: u64,
     funding_timeout_ms: u64,
     replicas: Vec<ReplicaHealth>,
@@ -111,6 +112,7 @@ pub(super) async fn get_overview(
     let directory = node.get_directory();
     let replicas = list_replica_health(node);
     let is_serving = *node.is_serving.borrow();
+    let business_day = node.business_clock.lock().to_view().to_status();
     Ok(Json(Overview {
         replica_id: node.id,
         network_id: node.network_id.to_string(),
@@ -124,6 +126,7 @@ pub(super) async fn get_overview(
         time_ms: node.environment.get_time_ms(),
         is_serving,
         problems: update_problems(node),
+        business_day,
         batch_interval_ms: directory.parameters().batch_interval_ms,
         funding_timeout_ms: directory.parameters().funding_timeout_ms,
         history_copies: count_history_copies(&replicas),

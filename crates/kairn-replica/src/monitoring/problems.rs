@@ -4,16 +4,17 @@
 use std::sync::atomic::Ordering;
 
 use kairn_coordinator::schedule::PipelineView;
-use kairn_protocol::{BatchCounts, DAY_MS, Problem, ReplicaId, TradeDate};
+use kairn_protocol::{BatchCounts, BusinessDay, DAY_MS, Problem, ReplicaId, TradeDate};
 
 use super::{
+    calendar_problems::find_calendar_problem,
     health::find_unready_reason,
     reports::{MAX_REPORT_COUNT, select_reports},
 };
 use crate::node::Node;
 
 /// The codes of the outages that concern the whole network.
-pub(super) const NETWORK_OUTAGE_CODES: [&str; 9] = [
+pub(super) const NETWORK_OUTAGE_CODES: [&str; 11] = [
     "paused",
     "not_scheduled",
     "schedule_ahead",
@@ -21,6 +22,8 @@ pub(super) const NETWORK_OUTAGE_CODES: [&str; 9] = [
     "stalled",
     "nothing_settles",
     "clock_ahead",
+    "time_unconfirmed",
+    "calendar_ended",
     "disk_full",
     "trades_refused",
 ];
@@ -40,9 +43,15 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         let view = *node.pipeline.borrow();
         let has_trades = node.admission_progress.borrow().accepted_trade_count > 0;
         let batches = select_reports(node, MAX_REPORT_COUNT, |report, _| {
-            (report.certificate.result.close_time_ms, report.counts)
+            let result = &report.certificate.result;
+            // Nothing is expected to settle while the network is closed, so such a batch counts as one without a backlog.
+            let is_open = result.business_day.is_none_or(BusinessDay::stays_open);
+            (result.close_time_ms, if is_open { report.counts } else { BatchCounts::default() })
         });
         let retention_days = node.get_directory().parameters().retention_days;
+        let (calendar, progress) =
+            (node.business_clock.lock().to_view(), *node.settlement_progress.borrow());
+        problems.extend(find_calendar_problem(&calendar, progress.awaited_date));
         problems.extend(find_signer_problem(node));
         problems.extend(find_rules_problem(node, &view));
         problems.extend(
@@ -188,6 +197,11 @@ fn find_rules_problem(node: &Node, view: &PipelineView) -> Option<Problem> {
     })
 }
 
+pub(super) fn format_minute(time_ms: u64) -> String {
+    let (date, minutes) = (TradeDate::from_time_ms(time_ms), time_ms % DAY_MS / 60_000);
+    format!("{date} at {:02}:{:02} UTC", minutes / 60, minutes % 60)
+}
+
 fn format_ids(ids: &[ReplicaId]) -> String {
     Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }
@@ -240,12 +254,11 @@ fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) ->
         false => close_ms,
     };
     if close_ms.saturating_sub(time_ms) > interval_ms + MAX_SCHEDULE_ERROR_MS {
-        let (date, minutes) = (TradeDate::from_time_ms(close_ms), close_ms % DAY_MS / 60_000);
-        let (hour, minute) = (minutes / 60, minutes % 60);
+        let close_time = format_minute(close_ms);
         report(
             "schedule_ahead",
             &format!(
-                "the next batch closes only on {date} at {hour:02}:{minute:02} UTC, unless the operator \
+                "the next batch closes only on {close_time}, unless the operator \
              runs `kairn operator schedule`"
             ),
         )

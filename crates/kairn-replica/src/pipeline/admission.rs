@@ -269,6 +269,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     let (view, is_serving) = (*node.pipeline.borrow(), *node.is_serving.borrow());
     node.slip.lock().observe_entry(&previous_view, &view, is_serving);
     *node.signer_sets.lock() = admission.list_signer_sets();
+    node.business_clock.lock().clone_from(admission.business_clock());
     node.consensus.update_report(|report| report.applied.admission = index);
     node.admission_progress.send_modify(|progress| {
         progress.index = index;

@@ -286,5 +286,6 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.settlement_progress.send_replace(SettlementProgress {
         index,
         settled_trade_count: settlement.settled_trade_count(),
+        awaited_date: settlement.find_awaited_date(),
     });
 }

@@ -56,9 +56,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::ScheduleSlip => Answer::ScheduleSlip(access.node.slip.lock().get_total()),
         Query::Usage { start_ms, end_ms } => timings::list_usage(access, start_ms..end_ms)?,
         Query::TradeSequence => Answer::TradeSequence(get_trade_sequence(access).await?),
-        Query::Calendar => {
-            Answer::Calendar(access.run_read(|node| node.admission.lock().to_calendar_view()).await)
-        }
+        Query::Calendar => Answer::Calendar(access.node.business_clock.lock().to_view()),
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
             let mut problems = crate::monitoring::update_problems(&access.node);

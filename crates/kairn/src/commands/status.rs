@@ -9,9 +9,9 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, BatchId, Capability, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView,
-    Problem, Query, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, Rules, ScheduleSlip,
-    StorageStatus,
+    Answer, BatchId, BusinessStatus, Capability, GatewayView, HistoryCopies, HistoryEpoch,
+    NetworkId, NetworkView, Problem, Query, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus,
+    Rules, ScheduleSlip, StorageStatus,
 };
 use serde::Serialize;
 
@@ -43,6 +43,8 @@ pub struct NetworkStatus {
     is_paused: Option<bool>,
     history_epoch: Option<HistoryEpoch>,
     history_copies: Option<HistoryCopies>,
+    /// `None` without a calendar.
+    business_day: Option<BusinessStatus>,
     /// An accepted activation whose first batch has not frozen.
     pending_rules: Option<PendingRules>,
     /// The most that any replica has seen since it started.
@@ -67,6 +69,8 @@ pub struct ReplicaEntry {
     pub storage: Option<StorageStatus>,
     #[serde(skip)]
     network: Option<NetworkView>,
+    #[serde(skip)]
+    business_day: Option<BusinessStatus>,
     #[serde(skip)]
     problems: Vec<Problem>,
     #[serde(skip)]
@@ -152,6 +156,7 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
     let is_available = has_serving_majority(&replicas);
     let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
     let view = views.max_by_key(|(status, _)| rank_status(status)).map(|(_, view)| view);
+    let newest = replicas.iter().max_by_key(|replica| replica.status.as_ref().map(rank_status));
     let storage: Vec<_> = replicas.iter().flat_map(|replica| &replica.storage).collect();
     NetworkStatus {
         network_id: client.network_id(),
@@ -160,6 +165,7 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
         is_paused: view.map(|view| view.is_paused),
         history_epoch: view.and_then(|view| view.epochs.last().copied()),
         history_copies: HistoryCopies::from_statuses(&storage),
+        business_day: newest.and_then(|replica| replica.business_day.clone()),
         pending_rules: (activation.ok().flatten())
             .filter(|(_, version)| {
                 view.is_some_and(|view| {
@@ -235,12 +241,13 @@ fn merge_problems(
 
 async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
     let client = client.with_replica(replica.id);
-    let (status, storage, network, problems, slip) = tokio::join!(
+    let (status, storage, network, problems, slip, calendar) = tokio::join!(
         client.get_status(),
         client.query(&Query::Storage),
         client.query(&Query::Network { is_linearizable: false }),
         client.query(&Query::Problems),
         client.get_schedule_slip(),
+        client.get_calendar(),
     );
     ReplicaEntry {
         id: replica.id,
@@ -261,6 +268,7 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
         ),
         status: status.ok(),
         slip: slip.ok(),
+        business_day: calendar.ok().and_then(|view| view.to_status()),
         problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },
         network: if let Ok(Answer::Network(view)) = network { Some(view) } else { None },

@@ -87,8 +87,18 @@ pub const LIST_INSTRUMENTS: Schema = Schema {
     ..Schema::DEFAULT
 };
 
-pub(super) const ALL_SCHEMAS: [&Schema; 7] =
-    [&SUBMIT, &HOLD, &RELEASE, &CANCEL, &DEPOSIT, &AGREEMENTS, &LIST_INSTRUMENTS];
+pub const CALENDAR: Schema = Schema {
+    command: "calendar",
+    columns: &[
+        Column::required("date", SelfChecking),
+        Column::required("opening", SelfChecking),
+        Column::required("cutoff", SelfChecking),
+    ],
+    ..Schema::DEFAULT
+};
+
+pub(super) const ALL_SCHEMAS: [&Schema; 8] =
+    [&SUBMIT, &HOLD, &RELEASE, &CANCEL, &DEPOSIT, &AGREEMENTS, &LIST_INSTRUMENTS, &CALENDAR];
 
 pub struct Schema {
     /// Also the name of the command's table in a mapping.

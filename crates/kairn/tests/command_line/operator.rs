@@ -1,5 +1,6 @@
 //! The commands of the operator and the issuers.
 
+mod calendar;
 mod close_out;
 mod deposits;
 mod early_deposits;

@@ -25,6 +25,12 @@ function describeCopies({ history_copies, replicas }) {
   return history_copies ? `${history_copies.min_copy_count} of ${replicas.length}` : format.ABSENT;
 }
 
+function createBusinessDayBadge({ is_open, date, until_ms }, nowMs) {
+  if (date === null) return createBadge("closed", "neutral");
+  const time = format.formatSince(until_ms, nowMs);
+  return createBadge(is_open ? `${date} is open until ${time}` : `closed; ${date} opens at ${time}`, "neutral");
+}
+
 function showSummary(overview, status) {
   const { replica_id, network_id, member_count, is_serving, problems, samples, batches } = overview;
   const isOutage = problems.some(({ is_outage }) => is_outage);
@@ -34,6 +40,7 @@ function showSummary(overview, status) {
     "identity",
     `Replica ${replica_id}`,
     is_serving ? createBadge("serving", problems.length > 0 ? "neutral" : "good") : "",
+    overview.business_day ? createBusinessDayBadge(overview.business_day, overview.time_ms) : "",
     createNote(`Network ${format.formatDigest(network_id)} · ${members} · ${time} UTC`),
   );
   const [sample, batch] = [samples.at(-1), batches.at(-1)];

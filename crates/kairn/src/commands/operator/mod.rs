@@ -2,6 +2,7 @@
 
 mod admission;
 mod backlog;
+mod calendar;
 mod close_out;
 pub mod gateways;
 mod genesis;
@@ -75,6 +76,11 @@ enum OnlineCommand {
     Parameters(rules::ParametersArgs),
     /// Start or move the batch schedule. No batch closes before the first such command
     Schedule(rules::ScheduleArgs),
+    /// Show the coming business dates, or set them from a file. The network settles only between a date's
+    /// opening and its cut-off
+    Calendar(calendar::CalendarArgs),
+    /// Confirm the current time, so that dates open again after a long outage or a jump of the replicas' clocks
+    ConfirmTime(calendar::ConfirmTimeArgs),
     /// Stop closing and settling batches. Members can still submit, hold and cancel
     Pause,
     /// End a pause, such as the one with which a restored network starts
@@ -122,7 +128,8 @@ async fn run_online(
     use OnlineCommand::*;
     let mut client: Client = session.create_client("operator")?.bind_to_current_state().await?;
     let principal = client.get_principal().await?;
-    let is_read = matches!(&command, Backlog | Quorum | ExportNetwork { .. } | Parameters(_));
+    let is_read = matches!(&command, Backlog | Quorum | ExportNetwork { .. } | Parameters(_))
+        || matches!(&command, Calendar(args) if args.is_read());
     if matches!(principal, Principal::Operator | Principal::Officer(_)) {
         client =
             quorum::attach_proposal(&client, proposal, matches!(command, SetQuorum(_))).await?;
@@ -155,6 +162,8 @@ async fn run_online(
         }
         Parameters(args) => rules::update_parameters(client, args, output).await,
         Schedule(args) => rules::set_schedule(client, args, output).await,
+        Calendar(args) => calendar::run_calendar(client, args, output).await,
+        ConfirmTime(args) => calendar::confirm_time(client, args, output).await,
         Pause => rules::set_paused(client, true, output).await,
         Resume => rules::set_paused(client, false, output).await,
         AllowWithdrawals => rules::allow_withdrawals(client, output).await,

@@ -43,7 +43,7 @@ pub struct ParametersArgs {
     /// The age of the oldest trade date that is accepted
     #[arg(long, value_name = "DAYS")]
     retention_days: Option<u16>,
-    /// The most by which one batch advances the ledger's clock. It is at least twice the interval, and
+    /// The most by which one batch advances the ledger's clock. A larger jump needs confirm-time. It is at least twice the interval, and
     /// is raised to that if only the interval is given
     #[arg(long, value_name = "MS")]
     max_clock_step_ms: Option<u64>,
@@ -66,7 +66,7 @@ pub struct ActivateRulesArgs {
     first_batch: Option<u64>,
 }
 
-async fn get_parameters(client: &Client) -> anyhow::Result<Parameters> {
+pub(super) async fn get_parameters(client: &Client) -> anyhow::Result<Parameters> {
     Ok(client.get_directory(u32::MAX, u32::MAX).await?.parameters)
 }
 

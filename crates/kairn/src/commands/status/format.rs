@@ -1,6 +1,6 @@
 //! The text that `kairn status` prints.
 
-use kairn_protocol::{GatewayStatus, GatewayView, HistoryCopies, ReplicaStatus};
+use kairn_protocol::{BusinessStatus, GatewayStatus, GatewayView, HistoryCopies, ReplicaStatus};
 
 use super::{NetworkStatus, ReplicaEntry, rank_status};
 use crate::output::{
@@ -55,6 +55,14 @@ fn format_copies(network: &NetworkStatus, copies: HistoryCopies) -> String {
     format!("{bound}{copy_count} of {replica_count} copies of {batches}")
 }
 
+fn format_business_day(status: &BusinessStatus) -> String {
+    match status.date.as_ref().zip(status.until_ms.map(format_time)) {
+        Some((date, time)) if status.is_open => format!("{date} is open until {time}"),
+        Some((date, time)) => format!("closed; {date} opens at {time}"),
+        None => "closed; the calendar has no further date".to_owned(),
+    }
+}
+
 fn format_summary(network: &NetworkStatus) -> String {
     let mut fields = vec![("network", network.network_id.to_string())];
     let statuses = network.replicas.iter().flat_map(|replica| &replica.status);
@@ -73,6 +81,8 @@ fn format_summary(network: &NetworkStatus) -> String {
             ("trades", format!("{accepted} accepted, {settled} settled or cancelled")),
         ]);
     }
+    fields
+        .extend(network.business_day.as_ref().map(|it| ("business day", format_business_day(it))));
     fields.extend(network.schedule_slip.filter(|slip| slip.slip_ms > 0).map(|slip| {
         let (seconds, count) = (slip.slip_ms as f64 / 1000.0, slip.skipped_close_count);
         ("schedule", format!("slipped by {seconds:.1} s, in {count} skipped closes"))
