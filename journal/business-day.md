@@ -83,6 +83,7 @@ would then have `MAX_BATCH_TRADES` numbers or more. `SplitRejection` lists an it
 - The parent frees nothing of its agreement's limit. Each child frees its own amount.
 - An instruction that names a split trade applies to each pending descendant that is not split, in ascending order. Each gives its usual notices, and then `ChildInstructed` to the signer. The outcome is the first of `Applied`, `Cancelled`,
   `Superseded`, `NotDisputable`, `Reserved` and `NotPending` that any of them had, with the number that was named. A row's hold or dispute gives no `IdHoldApplied` or `ConflictHeld` then.
+- A replica's `Query::Trade` calls a root pending until its last descendant is final, and then cancelled, as its statement does. The member's books, which overrule it, say `split`.
 - `RequireMatch` of a split trade applies to the same descendants, and a repeat of the root matches them.
 
 ## Options

@@ -14,7 +14,7 @@ from .workload import Workload
 
 SUBMITTER, COUNTERPARTY = STOPPING_MEMBER, MATCHING_MEMBER
 # The default of docs/commands.md.
-DEFAULT_MAX_PENDING_TRADES = 12_000_000
+DEFAULT_MAX_PENDING_TRADES = 20_000_000
 # Their sum must stay below the timeout of the load's requests, which wait at the quota.
 ANSWER_TIMEOUT_SECONDS, REFUSAL_TIMEOUT_SECONDS = 20.0, 0.0
 

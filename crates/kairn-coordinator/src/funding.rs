@@ -17,6 +17,8 @@ const RECONNECTION_TIMEOUTS: u64 = 3;
 const MAX_READABLE_TIMEOUTS: u64 = 3;
 /// The same, if half of the members answered at least one timeout ago, which shows that members could answer.
 const MAX_ANSWERED_TIMEOUTS: u64 = 2;
+/// A dealer with 30% of an opening's trades then has over a microsecond for each.
+const EXTENSION_MS_PER_MILLION_TRADES: u64 = 400;
 /// The shorter timeout is this fraction of the funding timeout.
 const SHORT_TIMEOUT_DIVISOR: u64 = 4;
 /// The number of batches with the shorter timeout, after a member's second, third, and any later miss.
@@ -31,6 +33,17 @@ pub struct FundingAnswers {
     pub answered: Vec<MemberId>,
     /// The members that have trades and no answer, and are neither suspended nor absent.
     pub awaited: Vec<MemberId>,
+    /// The trades of the batch that an earlier one accepted, as at an opening.
+    pub joined_count: u64,
+}
+
+impl FundingAnswers {
+    /// Returns what the funding timeout of `batch_id` gains, because members net its joined trades only after the call.
+    pub fn compute_extension_ms(&self, batch_id: BatchId) -> u64 {
+        let million_count =
+            if self.batch_id == batch_id { self.joined_count / 1_000_000 } else { 0 };
+        million_count * EXTENSION_MS_PER_MILLION_TRADES
+    }
 }
 
 /// The batch whose funding closes next, at one monotonic time.
@@ -256,7 +269,7 @@ mod tests {
                 let members = (0..delays_ms.len() as u16).map(MemberId);
                 let (answered, awaited) =
                     members.partition(|member| delays_ms[member.to_index()] <= elapsed_ms);
-                let answers = &FundingAnswers { batch_id, answered, awaited };
+                let answers = &FundingAnswers { batch_id, answered, awaited, joined_count: 0 };
                 let now_ms = start_ms + elapsed_ms;
                 if elapsed_ms > 0 && is_serving(elapsed_ms) != is_serving(elapsed_ms - STEP_MS) {
                     self.timers.serving_change_ms = Some(now_ms);

@@ -159,9 +159,10 @@ impl Scheduler {
             self.funding.record_pause();
             return None;
         }
+        let batch_id = view.pipeline.last_closed.next();
         self.funding.poll(&FundingView {
-            batch_id: view.pipeline.last_closed.next(),
-            timeout_ms: view.funding_timeout_ms,
+            batch_id,
+            timeout_ms: view.funding_timeout_ms + answers.compute_extension_ms(batch_id),
             last_called: view.last_called,
             can_close: view.pipeline.last_settled == view.pipeline.last_closed,
             answers,
@@ -300,6 +301,20 @@ mod tests {
         assert_eq!(poll_at(&mut Scheduler::default(), &view, 2_000), []);
         let funded = PipelineView { last_funded: BatchId(1), ..view };
         assert_eq!(poll_at(&mut Scheduler::default(), &funded, 0), close);
+    }
+
+    #[test]
+    fn funding_timeout_of_an_opening_grows_with_its_trades() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
+        let answers =
+            FundingAnswers { batch_id: BatchId(1), joined_count: 10_900_000, ..Default::default() };
+        let closing_ms = (0..10_000).step_by(100).find(|&time_ms| {
+            !scheduler
+                .poll(&view, &answers, make_now(time_ms, START_MS, START_MS))
+                .actions
+                .is_empty()
+        });
+        assert_eq!(closing_ms, Some(6_000));
     }
 
     #[test]

@@ -245,6 +245,55 @@ impl<T: Clone> TradeMap<T> {
         value
     }
 
+    /// Like [`Self::remove`] of each of the ascending `numbers`, but it finds and compacts each page once.
+    pub fn remove_ascending(
+        &mut self,
+        numbers: impl IntoIterator<Item = TradeNumber>,
+        mut visit_removed: impl FnMut(TradeNumber, T),
+    ) {
+        let (mut page_key, mut offsets) = (0, Vec::new());
+        numbers.into_iter().map(split_number).for_each(|(key, offset)| {
+            if key != page_key {
+                self.remove_offsets(page_key, &offsets, &mut visit_removed);
+                offsets.clear();
+                page_key = key;
+            }
+            offsets.push(offset);
+        });
+        self.remove_offsets(page_key, &offsets, &mut visit_removed);
+    }
+
+    fn remove_offsets(
+        &mut self,
+        page_key: u64,
+        offsets: &[u16],
+        visit_removed: &mut impl FnMut(TradeNumber, T),
+    ) {
+        // A shared page is copied only if it changes.
+        let has_any =
+            |page: &Page<T>| offsets.iter().any(|it| page.find_live_index(*it, |_| true).is_some());
+        if !self.get_page(page_key).is_some_and(has_any) {
+            return;
+        }
+        let page = match &mut self.last_page {
+            Some((last_key, page)) if *last_key == page_key => &mut **page,
+            _ => Arc::make_mut(self.pages.get_mut(&page_key).expect("the page exists")),
+        };
+        for &offset in offsets {
+            if let Some(value) = page.find_index(offset).ok().and_then(|it| page.values[it].take())
+            {
+                page.live_count -= 1;
+                self.length -= 1;
+                visit_removed(TradeNumber(page_key << PAGE_BITS | u64::from(offset)), value);
+            }
+        }
+        if page.live_count == 0 {
+            self.remove_page(page_key);
+        } else if page.live_count < page.values.len() / 2 {
+            page.compact_values();
+        }
+    }
+
     #[cold]
     fn remove_page(&mut self, page_key: u64) {
         self.last_page.take_if(|it| it.0 == page_key);
@@ -340,6 +389,19 @@ mod tests {
                     expected.insert(number, step);
                 }
                 _ => assert_eq!(map.remove(recent), expected.remove(&recent)),
+            }
+            if step % 3_000 == 0 {
+                let numbers =
+                    (recent.0..step / 4).filter(|_| rng.random_ratio(9, 10)).map(TradeNumber);
+                let (numbers, mut removed) = (Vec::from_iter(numbers), Vec::new());
+                map.remove_ascending(numbers.iter().copied(), |number, it| {
+                    removed.push((number, it))
+                });
+                assert!(
+                    removed
+                        .into_iter()
+                        .eq(numbers.iter().filter_map(|it| expected.remove_entry(it)))
+                );
             }
             assert_eq!((map.get(recent), map.len()), (expected.get(&recent), expected.len()));
             if step % 10_000 == 9_999 {

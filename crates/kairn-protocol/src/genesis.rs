@@ -78,7 +78,7 @@ impl Default for Parameters {
             is_readmission_enabled: true,
             max_batch_trades: 32_000_000,
             max_retry_trades: 1_000_000,
-            max_pending_trades: 12_000_000,
+            max_pending_trades: 20_000_000,
             retention_days: 5,
             max_clock_step_ms: 3_600_000,
         }

@@ -332,6 +332,11 @@ impl Admission {
         self.intake.as_ref().is_some_and(|intake| intake.unmatched.contains(number))
     }
 
+    /// From rules 6: returns whether the trade is unmatched, and unknown to [`crate::Settlement::is_trade_pending`].
+    pub fn owns_trade(&self, number: TradeNumber) -> bool {
+        self.intake.as_ref().is_some_and(|intake| intake.unmatched.owns_trade(number))
+    }
+
     /// Returns those of `numbers` for which [`Self::is_match_expected`] holds. It takes one reference count
     /// for each 4,096 numbers.
     pub fn copy_expected_matches(

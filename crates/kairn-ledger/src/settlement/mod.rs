@@ -216,9 +216,17 @@ impl Settlement {
         dispatch!(&self.0, state => state.list_member_backlogs())
     }
 
-    /// From rules 6, a trade for which [`crate::Admission::is_match_expected`] holds is pending too.
+    /// From rules 6, a trade for which [`crate::Admission::owns_trade`] holds is pending too.
     pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
         dispatch!(&self.0, state => state.is_trade_pending(number))
+    }
+
+    /// From rules 6: returns how many trades of the oldest frozen batch were accepted by an earlier one.
+    pub fn count_joined_trades(&self) -> usize {
+        match &self.0 {
+            ByRules::Legacy(_) => 0,
+            ByRules::Current(state) => state.count_joined_trades(),
+        }
     }
 
     /// Returns the earliest settlement date for which a matched trade waits. It is date 0 if a trade without

@@ -277,7 +277,12 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
         let [answered, awaited] = [AnswerState::Answered, AnswerState::Awaited].map(|expected| {
             states.iter().filter(|(_, state)| *state == expected).map(|it| it.0).collect()
         });
-        *node.funding_answers.lock() = FundingAnswers { batch_id, answered, awaited };
+        *node.funding_answers.lock() = FundingAnswers {
+            batch_id,
+            answered,
+            awaited,
+            joined_count: settlement.count_joined_trades() as u64,
+        };
         // A batch can cease to be ready before it closes, as during a pause.
         let last_funded = BatchId(batch_id.0 - u64::from(!is_ready));
         node.update_pipeline(|view| view.last_funded = last_funded);

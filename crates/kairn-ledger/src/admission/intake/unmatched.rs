@@ -94,6 +94,11 @@ impl UnmatchedTrades {
         self.trades.get(number).is_some()
     }
 
+    /// Returns whether the trade is here, and `Settlement` does not have it.
+    pub fn owns_trade(&self, number: TradeNumber) -> bool {
+        self.trades.get(number).is_some_and(|trade| !trade.is_handed_over)
+    }
+
     #[inline(always)]
     pub(super) fn insert_trade(&mut self, number: TradeNumber, trade: UnmatchedTrade) {
         self.trades.insert(number, trade);

@@ -55,7 +55,7 @@ impl CurrentSettlement {
         }
         self.note_limiting_caps(&batch.caps);
 
-        let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
+        let parallelism = self.options.choose_parallelism(self.book.count_batch_trades());
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
         let is_authorised: Vec<_> =
             iter_member_ids().take(batch.caps.len()).map(|it| cover.is_authorised(it)).collect();

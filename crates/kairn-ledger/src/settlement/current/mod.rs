@@ -218,6 +218,10 @@ impl CurrentSettlement {
         self.book.is_trade_pending(number)
     }
 
+    pub fn count_joined_trades(&self) -> usize {
+        self.book.count_joined_trades()
+    }
+
     pub fn find_awaited_date(&self) -> Option<TradeDate> {
         self.book.find_awaited_date()
     }

@@ -46,7 +46,7 @@ impl CurrentSettlement {
     /// See [`crate::Settlement::prepare_close`].
     pub fn prepare_close(&mut self) -> bool {
         let Some(batch_id) = self.get_funding_batch() else { return false };
-        let parallelism = self.options.choose_parallelism(self.book.count_eligible_trades());
+        let parallelism = self.options.choose_parallelism(self.book.count_batch_trades());
         let ((trades, frozen), accounts) = (self.book.get_funding_batch(), &self.register.accounts);
         match &mut self.preparation {
             Preparation::NotStarted => {

@@ -123,9 +123,10 @@ impl Observer {
         for number in self.pending.keys() {
             assert!(
                 ledger.settlement().is_trade_pending(*number)
-                    || ledger.admission().is_match_expected(*number)
+                    || ledger.admission().owns_trade(*number)
             );
         }
+        assert!(!self.cancelled.iter().any(|number| ledger.admission().owns_trade(*number)));
     }
 
     fn apply_event(&mut self, member: MemberId, event: Event) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kairn_netting::{
     Parallelism,
-    close::{Close, FrozenBatch},
+    close::{Close, FrozenBatch, TradeChange},
 };
 use kairn_protocol::{AssetId, MemberId, TradeNumber};
 
@@ -101,7 +101,7 @@ impl Book {
         let settled: Vec<_> = instructed.filter(|number| !self.is_trade_pending(*number)).collect();
         settled.into_iter().for_each(|number| _ = self.records.remove(number));
         if !self.terms.is_empty() {
-            self.remove_final_terms(&trades, &close, cancelled);
+            self.remove_final_terms(&trades, &close, cancelled, parallelism);
         }
     }
 
@@ -111,18 +111,22 @@ impl Book {
         trades: &BatchTrades,
         close: &Close,
         cancelled: &[SubmittedTrade],
+        parallelism: Parallelism,
     ) {
-        let changes = close.shards.iter().flat_map(|shard| &shard.trade_changes);
+        let changes = parallelism.map(&close.shards, |shard| {
+            let has_terms = |change: &&TradeChange| self.terms.find_entry(change.number).is_some();
+            Vec::from_iter(shard.trade_changes.iter().filter(has_terms))
+        });
         let (mut rolled, mut others) = (Vec::new(), Vec::new());
-        for change in changes.filter(|it| self.terms.find_entry(it.number).is_some()) {
+        for change in changes.into_iter().flatten() {
             match change.blocker {
                 Some(_) => rolled.push(change.number),
                 None => others.push(change.number),
             }
         }
-        rolled.sort_unstable();
+        parallelism.sort_items(&mut rolled);
         others.extend(cancelled.iter().map(|submitted| submitted.trade.number));
-        others.sort_unstable();
+        parallelism.sort_items(&mut others);
 
         let own = self.terms.iter_numbers(TradeNumber::new(trades.batch_id, 0));
         let own = own.take_while(|number| number.batch_id() == trades.batch_id);

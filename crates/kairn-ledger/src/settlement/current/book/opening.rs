@@ -119,19 +119,22 @@ impl Book {
             return;
         }
         let tasks = parallelism.map(divide_pages(pages), |pages| self.sort_due_trades(pages));
-        // Appending is faster than inserting among the trades that joined before.
-        let joined = std::mem::take(&mut self.collecting.earlier);
-        let (mut collectors, mut remaining) = (Vec::new(), Vec::new());
-        for task in tasks {
-            task.collected
+        let (collectors, lists): (_, Vec<_>) =
+            tasks.into_iter().map(|it| (it.collector, (it.collected, it.remaining))).unzip();
+        let (collected, remaining): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
+        let list_trades = || {
+            // Appending is faster than inserting among the trades that joined before.
+            let joined = std::mem::take(&mut self.collecting.earlier);
+            collected
                 .into_iter()
+                .flatten()
                 .for_each(|(number, it)| self.collecting.add_locator(number, it));
-            collectors.push(task.collector);
-            remaining.extend(task.remaining);
-        }
-        self.collecting.earlier.extend(joined.iter().map(|(number, locator)| (number, *locator)));
-        self.collector.append_all(collectors, parallelism);
-        for submitted in remaining {
+            self.collecting
+                .earlier
+                .extend(joined.iter().map(|(number, locator)| (number, *locator)));
+        };
+        parallelism.join(list_trades, || self.collector.append_all(collectors, parallelism));
+        for submitted in remaining.into_iter().flatten() {
             let age = self.schedule.ages.remove(submitted.trade.number).unwrap_or(NO_AGE);
             self.place_trade(ParkedTrade { submitted, age, is_unmatched: false });
         }

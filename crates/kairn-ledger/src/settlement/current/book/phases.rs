@@ -16,14 +16,19 @@ use crate::{
 };
 
 impl Book {
-    /// Like [`Self::count_eligible_trades`], with the trades that the next `Freeze` finds due.
+    /// Like [`Self::count_batch_trades`], with the trades that the next `Freeze` finds due.
     pub fn count_freezing_trades(&self) -> usize {
-        self.count_eligible_trades() + self.schedule.count_due_trades()
+        self.count_batch_trades() + self.schedule.count_due_trades()
     }
 
-    pub fn count_eligible_trades(&self) -> usize {
-        let frozen = self.frozen.iter().map(|(_, batch)| batch.count_trades());
-        self.collector.count_trades() + frozen.sum::<usize>() + self.backlog.count_trades()
+    /// Returns a measure of the work of a `Freeze` or a close. A batch lists even its parked trades.
+    pub fn count_batch_trades(&self) -> usize {
+        let frozen = self
+            .frozen
+            .iter()
+            .map(|(trades, batch)| batch.count_trades().max(trades.accepted.len()));
+        let collecting = self.collector.count_trades().max(self.collecting.accepted.len());
+        collecting + frozen.sum::<usize>() + self.backlog.count_trades()
     }
 
     /// Completes the collecting batch, and returns each member's cash figures. The book must not change
@@ -72,6 +77,11 @@ impl Book {
             parallelism,
         );
         self.frozen.push_back((trades, batch));
+    }
+
+    /// Returns the number of trades of the oldest frozen batch that an earlier batch accepted.
+    pub fn count_joined_trades(&self) -> usize {
+        self.frozen.front().map_or(0, |(trades, _)| trades.earlier.len())
     }
 
     /// Returns the oldest frozen batch.

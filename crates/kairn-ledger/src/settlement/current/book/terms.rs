@@ -125,15 +125,14 @@ impl TermsTable {
         numbers: impl IntoIterator<Item = TradeNumber>,
     ) -> Vec<(TradeNumber, TermsEntry)> {
         let mut linked = Vec::new();
-        for number in numbers {
-            let Some(entry) = self.entries.remove(number) else { continue };
+        self.entries.remove_ascending(numbers, |number, entry| {
             if entry.has_flag(TermsFlag::HasStoredDigest) {
                 self.digests.remove(number);
             }
             if entry.has_flag(TermsFlag::HasSuccessors) || entry.has_flag(TermsFlag::IsChild) {
                 linked.push((number, entry));
             }
-        }
+        });
         linked
     }
 
