@@ -7,8 +7,8 @@ use std::{
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, Deferral, MemberId, OptionalTerms, RollReason, TermsDigest, Trade, TradeDate,
-    TradeNumber, limits::MAX_MARKED_IDS,
+    BatchId, Deferral, MatchDigest, MemberId, OptionalTerms, RollReason, TermsDigest, Trade,
+    TradeDate, TradeNumber, limits::MAX_MARKED_IDS,
 };
 
 use super::{
@@ -107,6 +107,15 @@ impl BookTrade {
 
     pub(super) fn get_agreement(&self) -> AgreementParties {
         (self.submitter, self.trade.to_terms(self.submitter).counterparty)
+    }
+
+    /// Returns the party and the digest with which a row can match the trade by its number.
+    pub(super) fn get_awaited_match(&self) -> Option<(MemberId, MatchDigest)> {
+        let (TradeIdentity::Exact((date, key)), true) = (self.identity, self.is_unmatched) else {
+            return None;
+        };
+        let digest = self.trade.compute_match_digest(date, key, self.optional_terms.as_deref());
+        Some((self.get_agreement().1, digest))
     }
 
     pub(super) fn is_cancelled(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
-use kairn_protocol::{Event, MemberId, TradeNumber};
+use kairn_protocol::{Event, MatchDigest, MemberId, TradeDate, TradeNumber};
 
 use super::{TradeIdentity, instructions::Notices};
 use crate::{Auditor, TradeStep, parties::get_parties, row_rules::DatedId};
@@ -14,11 +14,23 @@ pub(super) struct Links {
     successors: HashMap<TradeNumber, Vec<TradeNumber>>,
     /// The ids of the trades that are cancelled in whole or in part, with their parties in ascending order.
     cancelled_ids: BTreeSet<(DatedId, [MemberId; 2])>,
+    /// The successors that were cancelled while unmatched, with their date. A match by number may still find
+    /// one after it is final, because that cancellation is no command.
+    cancelled_unmatched: HashMap<TradeNumber, (TradeDate, (MemberId, MatchDigest))>,
 }
 
 impl Links {
     pub(super) fn forget_ids_before(&mut self, first_id: DatedId) {
         self.cancelled_ids = self.cancelled_ids.split_off(&(first_id, [MemberId(0); 2]));
+        self.cancelled_unmatched.retain(|_, (date, _)| *date >= first_id.0);
+    }
+
+    /// Returns what [`super::BookTrade::get_awaited_match`] returned when the successor was cancelled.
+    pub(super) fn find_awaited_match(
+        &self,
+        number: TradeNumber,
+    ) -> Option<(MemberId, MatchDigest)> {
+        self.cancelled_unmatched.get(&number).map(|(_, awaited)| *awaited)
     }
 }
 
@@ -105,6 +117,11 @@ impl Auditor {
                         .iter_mut()
                         .for_each(|it| it.has_cancel = true);
                     cancelled.push((number, get_parties(&entry.trade)));
+                    if let (TradeIdentity::Exact((date, _)), Some(awaited)) =
+                        (entry.identity, entry.get_awaited_match())
+                    {
+                        self.book.links.cancelled_unmatched.insert(number, (date, awaited));
+                    }
                     successors.extend(self.record_cancellation(number));
                     self.update_eligibility(number);
                 }

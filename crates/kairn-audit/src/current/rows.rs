@@ -3,9 +3,9 @@
 //! A deferral has no effect, so any row may get one. Only the order that it imposes on later rows is checked.
 
 use kairn_protocol::{
-    AgreementMode, Deferral, Event, Instruction, InstructionOutcome, MatchDigest, MemberId,
-    NodeEpoch, OptionalTerms, Outcome, Receipt, Row, RowGroup, RowResult, Side, SubmissionNotice,
-    TermsRow, Trade, TradeAck, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
+    AgreementMode, Deferral, Event, Instruction, InstructionOutcome, MemberId, NodeEpoch,
+    OptionalTerms, Outcome, Receipt, Row, RowGroup, RowResult, Side, SubmissionNotice, TermsRow,
+    Trade, TradeAck, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
 };
 
 use super::{BookTrade, TradeIdentity, instructions::Notices, links::Predecessor};
@@ -106,12 +106,16 @@ impl Auditor {
                     continue;
                 }
                 (Row::Match { number, digest }, _) => {
-                    let first_submitter = self.find_matched_submitter(submitter, number, digest);
-                    check_result(match first_submitter {
-                        Some(_) => RowResult::Duplicate(number),
-                        None => RowResult::Deferred(Deferral::TermsNeeded),
+                    let entry = self.book.trades.get(&number);
+                    let awaited = match entry {
+                        Some(entry) => entry.get_awaited_match(),
+                        None => self.book.links.find_awaited_match(number),
+                    };
+                    check_result(match awaited == Some((submitter, digest)) {
+                        true => RowResult::Duplicate(number),
+                        false => RowResult::Deferred(Deferral::TermsNeeded),
                     })?;
-                    if let Some(first_submitter) = first_submitter {
+                    if let Some(first_submitter) = entry.map(|entry| entry.submitter) {
                         self.set_matched(number, true, &[first_submitter, submitter], &mut notices);
                     }
                     continue;
@@ -157,21 +161,6 @@ impl Auditor {
             "it has no answer for each row, from the next number",
         );
         Err(ViolationKind::InvalidCommand { signer, cause })
-    }
-
-    /// Returns the submitter of the trade, if that waits for `party` and has the date, id and terms of `digest`.
-    fn find_matched_submitter(
-        &self,
-        party: MemberId,
-        number: TradeNumber,
-        digest: MatchDigest,
-    ) -> Option<MemberId> {
-        let entry = self.book.trades.get(&number)?;
-        let TradeIdentity::Exact((date, key)) = entry.identity else { return None };
-        let is_awaited = entry.is_unmatched && entry.get_agreement().1 == party;
-        let optional_terms = entry.optional_terms.as_deref();
-        (is_awaited && entry.trade.compute_match_digest(date, key, optional_terms) == digest)
-            .then_some(entry.submitter)
     }
 
     /// It takes from `actual` whether an earlier trade has the row's id, and returns that as a claim; see
