@@ -110,6 +110,7 @@ def test_trade_that_is_submitted_on_hold_settles_after_its_release(
         buyer.submit_trade(trade)
     else:
         fields, path = msgspec.structs.asdict(trade), tmp_path / "trades.csv"
+        fields = {name: value for name, value in fields.items() if value is not None}
         path.write_text(f"{','.join(fields)}\n{','.join(map(str, fields.values()))}\n")
         cluster.run_command("submit", path, "--as=KAAADEFF")
     assert wait_for_roll(buyer, trade).roll_reason == "own_hold"

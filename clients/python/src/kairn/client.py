@@ -34,7 +34,9 @@ from .models import (
     AgreementLimit,
     AgreementMode,
     Balances,
+    ChildTrade,
     DefaultAgreement,
+    FailPage,
     FundingCall,
     Instruction,
     InstructionReport,
@@ -61,6 +63,9 @@ UNANSWERED_STATUSES = ("queued", "unknown")
 YIELD_TRADES = 500
 LONG_POLL_SECONDS = 20
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7300"
+_OPTION_FIELDS = [
+    it for it in TradeWithOptions.__struct_fields__ if it not in Trade.__struct_fields__
+]
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,10 +80,14 @@ class _QueuedTrade(TradeWithOptions, frozen=True):
         pass
 
     def to_trade(self) -> Trade:
-        fields: dict[str, Any] = {**asdict(self), "quantity": 1, "amount": 1}
-        trade = TradeWithOptions(**fields, hold=True) if fields.pop("hold") else Trade(**fields)
-        force_setattr(trade, "quantity", self.quantity)
-        force_setattr(trade, "amount", self.amount)
+        fields = asdict(self)
+        is_plain = all(fields[name] in (None, False, "dvp") for name in _OPTION_FIELDS)
+        trade_type = Trade if is_plain else TradeWithOptions
+        # Valid terms pass the constructor's checks, and are then replaced.
+        names = {"trade_id": "", "buyer": "", "seller": "", "isin": "-"}
+        trade = trade_type(**names, trade_date=self.trade_date, quantity=1, amount=1)
+        for name in trade_type.__struct_fields__:
+            force_setattr(trade, name, fields[name])
         return trade
 
 
@@ -96,6 +105,14 @@ class _EncodedTrade(msgspec.Struct, gc=False, omit_defaults=True):
     isin: str
     quantity: str
     amount: str
+
+
+class _EncodedTradeWithOptions(_EncodedTrade, gc=False, omit_defaults=True):
+    settlement_date: date | None = None
+    kind: str = "dvp"
+    after: str | None = None
+    after_trade_date: date | None = None
+    allows_partial: bool = False
     hold: bool = False
 
 
@@ -115,6 +132,9 @@ def _check_trade_fields(trade: object) -> None:
 def _encode_trade(trade: Trade) -> _EncodedTrade:
     if type(trade) is not Trade:
         _check_trade_fields(trade)
+        if isinstance(trade, TradeWithOptions):
+            sizes: dict[str, Any] = {"quantity": str(trade.quantity), "amount": str(trade.amount)}
+            return _EncodedTradeWithOptions(**asdict(trade) | sizes)
     return _EncodedTrade(
         trade.trade_id,
         trade.trade_date,
@@ -123,7 +143,6 @@ def _encode_trade(trade: Trade) -> _EncodedTrade:
         trade.isin,
         str(trade.quantity),
         str(trade.amount),
-        isinstance(trade, TradeWithOptions) and trade.hold,
     )
 
 
@@ -329,13 +348,21 @@ class MemberClient:
     def wait_for_settlement(
         self, trade_id: str, trade_date: date, *, timeout_seconds: float = 60.0
     ) -> TradeDetails:
-        """Return once the node has verified that the trade settled.
+        """Return once the node has verified that the trade settled, or each of its children.
 
-        Raises TradeCancelledError if it was cancelled. For many trades, use
+        Raises TradeCancelledError if it or a child was cancelled. For many trades, use
         `follow_events`.
         """
+        deadline = time.monotonic() + timeout_seconds
         for _ in iterate_attempts(timeout_seconds):
             details = self.get_trade(trade_id, trade_date)
+            if details.status == "split":
+                for child_id in details.children:
+                    remaining_seconds = max(deadline - time.monotonic(), 0)
+                    self.wait_for_settlement(
+                        child_id, trade_date, timeout_seconds=remaining_seconds
+                    )
+                return details
             if details.status == "settled":
                 return details
             if details.status == "cancelled":
@@ -359,6 +386,10 @@ class MemberClient:
             yield from page.trades
             if (after := page.next) is None:
                 return
+
+    def get_fail_page(self, *, after: int | None = None, limit: int = 1000) -> FailPage:
+        """Return the trades that are due and unsettled, with their age and the party at fault."""
+        return decode_json(self._get("/v1/fails", after=after, limit=limit), FailPage)
 
     def get_status(self) -> NodeStatus:
         return decode_json(self._get("/v1/status"), NodeStatus)
@@ -411,7 +442,7 @@ class MemberClient:
         first_batch: int | None = None,
         last_batch: int | None = None,
     ) -> bytes:
-        """Return a UTC date's statement as a file. Pass the JSON form to `verify_statement`."""
+        """Return a business date's statement as a file. Pass the JSON form to `verify_statement`."""
         path = _get_statement_path(statement_date)
         return self._get(path, format=file_format, first_batch=first_batch, last_batch=last_batch)
 
@@ -424,7 +455,7 @@ class MemberClient:
         first_batch: int | None = None,
         last_batch: int | None = None,
     ) -> None:
-        """Write a UTC date's statement of any size to a file, which appears once it is complete."""
+        """Write a business date's statement of any size to a file, which appears once it is complete."""
         path, partial_path = _get_statement_path(statement_date), Path(f"{Path(output_path)}.part")
         query = {"format": file_format, "first_batch": first_batch, "last_batch": last_batch}
         partial_path.touch()
@@ -439,7 +470,7 @@ class MemberClient:
     def get_statement(
         self, statement_date: date, *, first_batch: int | None = None, last_batch: int | None = None
     ) -> Statement:
-        """Return a UTC date's statement, trusting the node's own verification."""
+        """Return a business date's statement, trusting the node's own verification."""
         document = self.download_statement(
             statement_date, first_batch=first_batch, last_batch=last_batch
         )
@@ -490,6 +521,16 @@ class MemberClient:
         """Agree irrevocably to cancel a trade, and return whether it is now cancelled."""
         result = self._instruct_trade("cancel", trade_id, trade_date, idempotency_key)
         return bool(result["is_cancellation_complete"])
+
+    def split_trade(
+        self, trade_id: str, trade_date: date, quantity: int, *, idempotency_key: str | None = None
+    ) -> list[ChildTrade]:
+        """Replace a sale that has `allows_partial` with two children. The first has `quantity`."""
+        encoded = str(check_amount("quantity", quantity))
+        result = self._instruct_trade(
+            "split", trade_id, trade_date, idempotency_key, quantity=encoded
+        )
+        return msgspec.convert(result["children"], list[ChildTrade], strict=False)
 
     def instruct_trades(
         self, instruction: Instruction, trades: Iterable[tuple[str, date]]
@@ -603,9 +644,14 @@ class MemberClient:
         return decode_json(response, InstructionReport)
 
     def _instruct_trade(
-        self, action: str, trade_id: str, trade_date: date, idempotency_key: str | None
+        self,
+        action: str,
+        trade_id: str,
+        trade_date: date,
+        idempotency_key: str | None,
+        **fields: object,
     ) -> dict[str, Any]:
-        fields = {
+        fields |= {
             "trade_id": check_trade_id(trade_id),
             "trade_date": check_date("trade_date", trade_date),
         }

@@ -6,7 +6,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from .models import AcceptedTrade, Movement, Position, Shortfall, decode_json
+from .models import AcceptedTrade, ChildTrade, Movement, Position, Shortfall, decode_json
 
 
 class Event:
@@ -68,6 +68,21 @@ class ConflictHeld(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class TradeSplit(Event):
+    """`children` have replaced the trade. A later `Settled` lists it in `cancelled`."""
+
+    trade_number: int
+    children: list[ChildTrade]
+
+
+@dataclass(frozen=True, slots=True)
+class CancelledWithPredecessor(Event):
+    """The trade that its `after` names was cancelled, and so is this one."""
+
+    trade_number: int
+
+
+@dataclass(frozen=True, slots=True)
 class PauseChanged(Event):
     is_paused: bool
 
@@ -109,6 +124,11 @@ class Settled(Event):
     rolled: list[RolledTrades]
     cancelled: list[int]
     shortfalls: list[Shortfall]
+    # The date of the statement that has the batch, and whether the batch completes it.
+    business_date: date | None = None
+    is_last_of_day: bool = False
+    # Whether the network was closed, so that no trade could settle.
+    is_closed: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +155,8 @@ EVENT_TYPES: dict[str, type[Event]] = {
     "suspension_changed": SuspensionChanged,
     "match_changed": MatchChanged,
     "conflict_held": ConflictHeld,
+    "trade_split": TradeSplit,
+    "cancelled_with_predecessor": CancelledWithPredecessor,
     "pause_changed": PauseChanged,
     "restored": Restored,
     "funding_called": FundingCalled,

@@ -1,8 +1,8 @@
 """Requests and responses. Amounts are ints in minor units; `/openapi.json` has every field."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime
-from typing import Literal, TypeVar
+from typing import Literal, TypeVar, get_args
 
 import msgspec
 
@@ -14,6 +14,11 @@ AgreementLimit = int | Literal["unlimited", "revoked"]
 # A "matched" trade settles once both parties have submitted it, and a "trusted" one needs only one.
 AgreementMode = Literal["matched", "trusted"]
 Instruction = Literal["hold", "release", "cancel"]
+# A "free" delivery has no amount. In a "payment" the buyer pays, and gets no securities.
+TradeKind = Literal["dvp", "free", "payment"]
+# The party that keeps a due trade from settling.
+Fault = Literal["own", "counterparty", "both", "none"]
+TRADE_KINDS = get_args(TradeKind)
 
 
 def decode_json(document: bytes | msgspec.Raw, model: type[Model]) -> Model:
@@ -66,15 +71,50 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False, forbid_unknown_
 
 
 class TradeWithOptions(Trade, frozen=True, kw_only=True):
-    """A trade with optional fields. `Trade` lacks them, so that its `asdict` keeps its keys."""
+    """A trade with optional fields. `Trade` lacks them, so that its `asdict` keeps its keys.
 
+    Both parties must submit equal values of every field but `hold`.
+    """
+
+    # Only a payment omits the first two, and only a free delivery the third.
+    isin: str = ""
+    quantity: int = 0
+    amount: int = 0
+    # Without it, the trade is due at once.
+    settlement_date: date | None = None
+    kind: TradeKind = "dvp"
+    # The id of an earlier trade of the same two parties, which must settle first.
+    after: str | None = None
+    # The default is `trade_date`.
+    after_trade_date: date | None = None
+    # Whether the seller may split the trade.
+    allows_partial: bool = False
     # Whether the member holds the trade from its submission on. It is no term of the trade.
     hold: bool = False
 
     def __post_init__(self) -> None:
-        Trade.__post_init__(self)
-        if type(self.hold) is not bool:
-            raise TypeError(f"hold must be a bool, not {self.hold!r}")
+        check_trade_id(self.trade_id)
+        if self.kind not in TRADE_KINDS:
+            raise ValueError(f"kind must be one of {TRADE_KINDS}, not {self.kind!r}")
+        for name, value, value_type in [
+            ("trade_date", self.trade_date, date),
+            ("settlement_date", self.settlement_date, date),
+            ("after", self.after, str),
+            ("after_trade_date", self.after_trade_date, date),
+            ("allows_partial", self.allows_partial, bool),
+            ("hold", self.hold, bool),
+        ]:
+            is_omitted = value is None and value_type is not bool and name != "trade_date"
+            if type(value) is not value_type and not is_omitted:
+                raise TypeError(f"{name} must be a {value_type.__name__}, not {value!r}")
+        for name, size, is_unused in [
+            ("quantity", self.quantity, self.kind == "payment"),
+            ("amount", self.amount, self.kind == "free"),
+        ]:
+            if check_amount(name, size, 0 if is_unused else 1) and is_unused:
+                raise ValueError(f"{name} must be 0 for the kind {self.kind!r}, not {size}")
+        if (self.kind == "payment") == bool(self.isin):
+            raise ValueError(f"isin must be empty exactly for a payment, but is {self.isin!r}")
 
 
 class TradeResult(msgspec.Struct, frozen=True, gc=False):
@@ -104,6 +144,25 @@ class AcceptedTrade:
     isin: str
     quantity: int
     amount: int
+    settlement_date: date | None = None
+    kind: TradeKind = "dvp"
+    after: str | None = None
+    after_trade_date: date | None = None
+    allows_partial: bool = False
+    # The trade whose split created this one.
+    parent_number: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ChildTrade:
+    """One of the two trades that replace a split one. Its other terms are the parent's."""
+
+    trade_number: int
+    part: int
+    quantity: int
+    amount: int
+    # The submitted id, "·" and `part`. An event has none.
+    trade_id: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,6 +179,9 @@ class PendingTrade:
     awaits_counterparty_submission: bool = False
     # Why the trade waits now: a value of `roll_reason`, or "next_batch".
     wait_reason: str = ""
+    # The business days since the one on which the trade was due. Both are None before that day.
+    age_days: int | None = None
+    at_fault: Fault | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,12 +191,14 @@ class TradeDetails:
     trade_number: int
     buyer: str
     seller: str
-    status: Literal["pending", "settled", "cancelled"]
+    status: Literal["pending", "settled", "cancelled", "split"]
     acknowledged_batch: int
     final_batch: int | None
     pending: PendingTrade | None
     # The terms, unless the node does not have them.
     trade: AcceptedTrade | None = None
+    # The ids of the two trades that replaced it.
+    children: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,6 +213,18 @@ class PendingPage:
     next: int | None
     total_count: int
     shortfalls: list[Shortfall]
+
+
+@dataclass(frozen=True, slots=True)
+class FailPage:
+    """Trades that are due and have not settled."""
+
+    trades: list[PendingTrade]
+    next: int | None
+    total_count: int
+    # The last business date that has opened, and whether its last batch has settled.
+    business_date: date
+    is_final: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -175,8 +251,9 @@ class NodeStatus:
     role: Literal["active", "standby", "superseded"] = "active"
     node_epoch: int = 0
     history_epoch: int = 0
-    network_state: Literal["running", "paused", "unreachable"] = "running"
+    network_state: Literal["running", "paused", "closed", "unreachable"] = "running"
     problems: tuple[Problem, ...] = ()
+    business_date: date | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -267,6 +344,23 @@ class Limit:
 
 
 @dataclass(frozen=True, slots=True)
+class DatedAsset:
+    """`shortfall` is the deposit, in all, that covers `net` after every earlier date's trades."""
+
+    asset: str
+    net: int
+    shortfall: int
+
+
+@dataclass(frozen=True, slots=True)
+class ProjectedDate:
+    settlement_date: date
+    trade_count: int
+    withheld_count: int
+    assets: list[DatedAsset]
+
+
+@dataclass(frozen=True, slots=True)
 class Projection:
     batch_id: int
     close_time_ms: int | None
@@ -275,6 +369,8 @@ class Projection:
     # Cash is first.
     assets: list[ProjectedAsset]
     limits: list[Limit]
+    # The settlement dates that have not opened. No other field counts their trades.
+    dates: list[ProjectedDate] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 
 from .errors import KairnError, VerificationError
-from .models import AcceptedTrade, Movement, decode_json
+from .models import AcceptedTrade, Fault, Movement, decode_json
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,18 +27,22 @@ class BalanceLine:
 class PendingLine:
     trade: AcceptedTrade
     roll_reason: str
+    # Present if the trade was due at the date's cut-off.
+    age_days: int | None = None
+    at_fault: Fault | None = None
+    wait_reason: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class FinalTrade:
     trade: AcceptedTrade
-    status: Literal["settled", "cancelled"]
+    status: Literal["settled", "cancelled", "split"]
     final_batch: int
 
 
 @dataclass(frozen=True, slots=True)
 class Statement:
-    """A member's account over the batches that closed on one UTC date."""
+    """A member's account over the batches of one business date."""
 
     network_id: str
     bic: str
@@ -130,7 +134,7 @@ def verify_statement(
 
 
 def iterate_statement_trades(path: str | PathLike[str]) -> Iterator[FinalTrade]:
-    """Yield the settled and cancelled trades of a JSON statement, as the node wrote it.
+    """Yield the settled, cancelled and split trades of a JSON statement, as the node wrote it.
 
     A file that `verify_statement_file` accepts has the key `trades` only once, so these are the
     verified trades. One with another layout raises `ValueError`.
