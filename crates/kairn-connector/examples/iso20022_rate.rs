@@ -29,7 +29,10 @@ fn main() -> anyhow::Result<()> {
 
     let trade = &TradeSummary::from_new_trade(&last_trade.context("the file has no sese.023")?, 1);
     let mut writer = MessageWriter::new(io::sink(), &AccountOwner::new(&bic, "EUR", &[]), 0);
-    let (details, status) = (&OwnDetails::default(), TradeStatus::Settled(trade.trade_date));
+    let (details, status) = (
+        &OwnDetails::default(),
+        TradeStatus::Settled { date: trade.trade_date, has_pending_siblings: false },
+    );
     let start = Instant::now();
     for index in 0..message_count {
         writer

@@ -3,7 +3,7 @@
 //! A quantity is a whole number. For a bond it is the face amount in whole units of the bond's
 //! currency: a face amount of 500 is the quantity 500. An amount is the total cash, in major units.
 
-use kairn_member_api::types::{TradeRequest, U64};
+use kairn_member_api::types::{TradeKindView, TradeRequest, U64};
 use kairn_protocol::{
     TradeDate, get_minor_unit_digits, normalize_bic, parse_bic, parse_isin, parse_trade_id,
 };
@@ -28,40 +28,37 @@ pub struct TradeFields<'a> {
     pub isin: &'a str,
     pub quantity: &'a str,
     pub is_face_amount: bool,
-    pub amount: &'a str,
-    pub currency: &'a str,
+    /// The amount and its currency, unless the delivery is free of payment.
+    pub payment: Option<(&'a str, &'a str)>,
     pub options: SettlementOptions,
 }
 
-/// How a message asks for its trade to settle. The default is at once, in full, against payment.
+/// How a message asks for its trade to settle. The default is at once, and in full.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SettlementOptions {
     pub settlement_date: Option<TradeDate>,
-    pub is_free_of_payment: bool,
     pub is_held: bool,
     pub allows_partial: bool,
 }
 
 impl SettlementOptions {
-    /// Rejects each option that the ledger cannot honour. No other code decides that.
-    pub fn check(&self, trade_date: TradeDate, today: TradeDate) -> Result<(), Rejection> {
-        let reject = |text| Err(Rejection::new(Code::Unsupported, text));
+    /// Returns the trade's `settlement_date`. Every ISO 20022 message has a date, so one that equals
+    /// `trade_date` becomes none: it then matches a submission that gives no date.
+    fn map_date(
+        &self,
+        trade_date: TradeDate,
+        today: TradeDate,
+    ) -> Result<Option<TradeDate>, Rejection> {
+        let reject = |text| Err(Rejection::new(Code::SettlementDate, text));
         match self.settlement_date {
-            _ if self.is_free_of_payment => reject("a delivery free of payment is not supported"),
-            _ if self.is_held => reject("a trade cannot be submitted on hold"),
-            _ if self.allows_partial => reject("partial settlement is not supported"),
-            Some(date) if date > today => Err(Rejection::new(
-                Code::SettlementDate,
-                format!(
-                    "settlement date {date} is after today (UTC), and Kairn settles a trade at \
-                     once; send the message on that date"
-                ),
+            Some(date) if date < trade_date => {
+                reject(format!("settlement date {date} is before trade date {trade_date}"))
+            }
+            Some(date) if date == trade_date && date > today => reject(format!(
+                "settlement date {date} is the trade date, which means at once, but is after today \
+                 (UTC); send the message on that date"
             )),
-            Some(date) if date < trade_date => Err(Rejection::new(
-                Code::SettlementDate,
-                format!("settlement date {date} is before trade date {trade_date}"),
-            )),
-            _ => Ok(()),
+            date => Ok(date.filter(|date| *date > trade_date)),
         }
     }
 }
@@ -120,7 +117,7 @@ impl TradeMapper {
     /// `today` is the current date in UTC.
     pub fn map_trade(&self, fields: &TradeFields, today: TradeDate) -> Result<NewTrade, Rejection> {
         let reject = |code, name, error| Rejection::new(code, format!("{name} {error}"));
-        fields.options.check(fields.trade_date, today)?;
+        let settlement_date = fields.options.map_date(fields.trade_date, today)?;
         parse_trade_id(fields.reference)
             .map_err(|error| reject(Code::Reference, "reference", error))?;
         parse_bic(fields.counterparty)
@@ -135,6 +132,9 @@ impl TradeMapper {
             Side::Buy => (self.bic.as_str(), fields.counterparty),
             Side::Sell => (fields.counterparty, self.bic.as_str()),
         };
+        let quantity = self.parse_quantity(fields.quantity)?;
+        let amount =
+            fields.payment.map(|(text, currency)| self.parse_amount(text, currency)).transpose()?;
         Ok(NewTrade {
             request: TradeRequest {
                 trade_id: fields.reference.to_owned(),
@@ -142,8 +142,12 @@ impl TradeMapper {
                 buyer: buyer.to_owned(),
                 seller: seller.to_owned(),
                 isin: fields.isin.to_owned(),
-                quantity: U64(self.parse_quantity(fields.quantity)?),
-                amount: U64(self.parse_amount(fields.amount, fields.currency)?),
+                quantity: U64(quantity),
+                amount: U64(amount.unwrap_or(0)),
+                settlement_date: settlement_date.map(|date| date.to_string()),
+                kind: if amount.is_some() { TradeKindView::Dvp } else { TradeKindView::Free },
+                allows_partial: fields.options.allows_partial,
+                hold: fields.options.is_held,
                 ..TradeRequest::default()
             },
             trade_date: fields.trade_date,
@@ -193,11 +197,9 @@ mod tests {
         isin: "DE0007164600",
         quantity: "500.00",
         is_face_amount: true,
-        amount: "536.3",
-        currency: "EUR",
+        payment: Some(("536.3", "EUR")),
         options: SettlementOptions {
             settlement_date: Some(TODAY),
-            is_free_of_payment: false,
             is_held: false,
             allows_partial: false,
         },
@@ -215,35 +217,34 @@ mod tests {
         assert_eq!(request.trade_date, "2027-01-06");
     }
 
+    fn set_settlement_date(day: u16) -> TradeFields<'static> {
+        let settlement_date = Some(TradeDate(day));
+        TradeFields { options: SettlementOptions { settlement_date, ..FIELDS.options }, ..FIELDS }
+    }
+
+    #[test]
+    fn settlement_date_is_a_term_unless_it_is_the_trade_date() {
+        let map_date = |day| map_trade(set_settlement_date(day)).unwrap().request.settlement_date;
+        assert_eq!(map_date(20_824), None);
+        assert_eq!(map_date(20_825).as_deref(), Some("2027-01-07"));
+        assert_eq!(map_date(20_830).as_deref(), Some("2027-01-12"));
+    }
+
     #[test]
     fn rejects_each_field_with_its_code() {
-        let with_options = |options| TradeFields { options, ..FIELDS };
-        let with_date = |day| {
-            with_options(SettlementOptions {
-                settlement_date: Some(TradeDate(day)),
-                ..FIELDS.options
-            })
-        };
-        let options = FIELDS.options;
         for (fields, expected) in [
-            (with_date(20_827), Code::SettlementDate),
-            (with_date(20_823), Code::SettlementDate),
-            (with_options(SettlementOptions { is_held: true, ..options }), Code::Unsupported),
+            (set_settlement_date(20_823), Code::SettlementDate),
             (
-                with_options(SettlementOptions { allows_partial: true, ..options }),
-                Code::Unsupported,
-            ),
-            (
-                with_options(SettlementOptions { is_free_of_payment: true, ..options }),
-                Code::Unsupported,
+                TradeFields { trade_date: TradeDate(20_827), ..set_settlement_date(20_827) },
+                Code::SettlementDate,
             ),
             (TradeFields { reference: "T-1 ", ..FIELDS }, Code::Reference),
             (TradeFields { own_bic: Some("BANKGB2L"), ..FIELDS }, Code::Party),
             (TradeFields { counterparty: "338-3", ..FIELDS }, Code::Party),
             (TradeFields { isin: "DE0007164601", ..FIELDS }, Code::Instrument),
             (TradeFields { quantity: "500.5", ..FIELDS }, Code::Quantity),
-            (TradeFields { amount: "0.00", ..FIELDS }, Code::Amount),
-            (TradeFields { currency: "GBP", ..FIELDS }, Code::Currency),
+            (TradeFields { payment: Some(("0.00", "EUR")), ..FIELDS }, Code::Amount),
+            (TradeFields { payment: Some(("1", "GBP")), ..FIELDS }, Code::Currency),
         ] {
             assert_eq!(map_trade(fields).unwrap_err().code, expected, "{fields:?}");
         }

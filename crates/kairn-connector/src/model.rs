@@ -71,6 +71,7 @@ pub struct Cancellation {
     pub side: Option<Side>,
     pub isin: Option<String>,
     pub quantity: Option<u64>,
+    /// It is 0 for a delivery free of payment.
     pub amount: Option<u64>,
 }
 
@@ -162,12 +163,14 @@ impl Rejection {
             (UnknownInstrument, Code::Instrument),
             (InvalidQuantity, Code::Quantity),
             (InvalidAmount, Code::Amount),
+            (InvalidSettlementDate, Code::SettlementDate),
             (ConflictingTermsHeld, Code::Reference),
             (Withdrawn, Code::Reference),
         ];
         let code = match known_reasons.iter().find(|(known, _)| known.to_string() == reason) {
             Some((_, code)) => *code,
             None if reason.starts_with("trade_date") => Code::TradeDate,
+            None if reason.starts_with("settlement_date") => Code::SettlementDate,
             None if reason.starts_with("trade_id") => Code::Reference,
             None => Code::Other,
         };

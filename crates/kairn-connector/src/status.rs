@@ -13,10 +13,14 @@ pub struct TradeSummary {
     pub trade_date: TradeDate,
     pub side: Side,
     pub counterparty: String,
+    /// It is empty for a payment.
     pub isin: String,
     pub quantity: u64,
-    /// In minor units.
+    /// In minor units. It is 0 for a delivery free of payment.
     pub amount: u64,
+    pub settlement_date: Option<TradeDate>,
+    /// Whether a split created the trade. It then has the id of the submitted one.
+    pub is_child: bool,
 }
 
 impl TradeSummary {
@@ -30,6 +34,8 @@ impl TradeSummary {
             isin: trade.request.isin.clone(),
             quantity: trade.request.quantity.0,
             amount: trade.request.amount.0,
+            settlement_date: trade.settlement_date,
+            is_child: false,
         }
     }
 }
@@ -58,7 +64,11 @@ pub enum TradeStatus<'a> {
         is_own: bool,
     },
     Cancelled,
-    Settled(TradeDate),
+    /// On this business date. A child completes the submitted trade unless it has pending siblings.
+    Settled {
+        date: TradeDate,
+        has_pending_siblings: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +95,7 @@ pub enum Status<'a> {
         request_id: Option<&'a str>,
         own_reference: &'a str,
         side: Option<Side>,
+        is_free: bool,
         status: CancellationStatus<'a>,
     },
 }

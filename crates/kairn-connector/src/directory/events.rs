@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{bail, ensure};
 use kairn_member_api::{
     ApiClientError,
-    types::{EventView, InstructionKind, RolledTrades, TradeView, U64},
+    types::{ChildView, EventView, InstructionKind, RolledTrades, TradeView, U64},
 };
-use kairn_protocol::TradeDate;
+use kairn_protocol::{CHILD_ID_SEPARATOR, TradeDate, TradeNumber};
 
 use super::{
     Channel,
@@ -48,7 +48,7 @@ pub(super) async fn open_state(context: &ChannelContext) -> anyhow::Result<State
     loop {
         let request = || context.client.list_pending(after, PENDING_PAGE_TRADES);
         let page = context.retry_request(request).await?;
-        for pending in page.trades {
+        for pending in page.trades.into_iter().filter(|it| it.wait_reason != "split") {
             let trade = convert_trade(pending.trade, !pending.awaits_own_submission, &context.bic)?;
             let holds = [pending.is_held, pending.is_held_by_counterparty];
             state.apply_change(Change::SetTrade(PendingTrade { holds, ..trade }));
@@ -69,13 +69,15 @@ fn convert_trade(
     let side = Side::from_buyer(&trade.buyer, own_bic);
     let summary = TradeSummary {
         trade_number: trade.trade_number.0,
-        trade_id: trade.trade_id,
+        trade_id: trade.trade_id.split(CHILD_ID_SEPARATOR).next().unwrap_or_default().to_owned(),
         trade_date: trade.trade_date.parse()?,
         side,
         counterparty: if side == Side::Buy { trade.seller } else { trade.buyer },
         isin: trade.isin,
         quantity: trade.quantity.0,
         amount: trade.amount.0,
+        settlement_date: trade.settlement_date.map(|date| date.parse()).transpose()?,
+        is_child: trade.parent_number.is_some(),
     };
     let (batch_id, (status_count, holds, wait_reason)) = (trade.batch_id, Default::default());
     Ok(PendingTrade { summary, batch_id, is_own_submission, status_count, holds, wait_reason })
@@ -127,13 +129,16 @@ impl Channel {
             EventView::Instructed { trade_number, instruction, is_own } => {
                 self.update_trade(trade_number.0, |it| apply_instruction(it, instruction, is_own))?
             }
-            EventView::FundingCalled { batch_id, close_time_ms, .. } => {
-                let date = TradeDate::from_time_ms(close_time_ms);
-                self.state.position.close_dates.insert(batch_id, date);
+            EventView::TradeSplit { trade_number, children } => {
+                self.handle_split(trade_number.0, &children)?
             }
-            EventView::Settled { batch_id, retried, rolled, cancelled, .. } => {
-                self.handle_settlement(batch_id, &retried, &rolled, &cancelled)?
-            }
+            EventView::Settled { batch_id, business_date, retried, rolled, cancelled, .. } => self
+                .handle_settlement(
+                    (batch_id, business_date.parse()?),
+                    &retried,
+                    &rolled,
+                    &cancelled,
+                )?,
             EventView::Restored { history_epoch, .. } => {
                 self.state.position.history_epoch = history_epoch.0
             }
@@ -142,17 +147,44 @@ impl Channel {
         Ok(())
     }
 
+    /// The children take the parent's references, and the parent gets no further status.
+    fn handle_split(&mut self, number: u64, children: &[ChildView]) -> anyhow::Result<()> {
+        let Some(parent) = self.state.get_tables().trades.get(&number).cloned() else {
+            return Ok(());
+        };
+        self.report_status(&parent, TradeStatus::Pending("split"))?;
+        for &ChildView {
+            trade_number: U64(trade_number),
+            quantity: U64(quantity),
+            amount: U64(amount),
+            ..
+        } in children
+        {
+            self.state.apply_change(Change::SetTrade(PendingTrade {
+                summary: TradeSummary {
+                    trade_number,
+                    quantity,
+                    amount,
+                    is_child: true,
+                    ..parent.summary.clone()
+                },
+                batch_id: TradeNumber(trade_number).batch_id().0,
+                status_count: 0,
+                wait_reason: String::new(),
+                ..parent
+            }));
+        }
+        self.state.apply_change(Change::RemoveTrade(number));
+        Ok(())
+    }
+
     fn handle_settlement(
         &mut self,
-        batch_id: u64,
+        (batch_id, date): (u64, TradeDate),
         retried: &[U64],
         rolled: &[RolledTrades],
         cancelled: &[U64],
     ) -> anyhow::Result<()> {
-        let today = self.get_today();
-        let close_dates = &mut self.state.position.close_dates;
-        let date = close_dates.remove(&batch_id).unwrap_or(today);
-        close_dates.retain(|later_batch, _| *later_batch > batch_id);
         let mut numbers = BTreeSet::from_iter(self.state.take_batch_trades(batch_id));
         numbers.extend(retried.iter().map(|number| number.0));
         let reasons = HashMap::<_, _>::from_iter(rolled.iter().flat_map(|group| {
@@ -160,11 +192,11 @@ impl Channel {
         }));
         numbers.extend(reasons.keys());
         for number in cancelled {
-            self.finish_trade(number.0, TradeStatus::Cancelled)?;
+            self.finish_trade(number.0, None)?;
         }
         for number in numbers {
             match reasons.get(&number) {
-                None => self.finish_trade(number, TradeStatus::Settled(date))?,
+                None => self.finish_trade(number, Some(date))?,
                 Some(reason) if REPORTED_REASONS.contains(reason) => {}
                 Some(reason) => self.update_trade(number, |it| set_wait_reason(it, reason))?,
             }
@@ -193,10 +225,17 @@ impl Channel {
         Ok(())
     }
 
-    fn finish_trade(&mut self, number: u64, status: TradeStatus) -> anyhow::Result<()> {
+    /// Without `settled_date`, the trade was cancelled.
+    fn finish_trade(&mut self, number: u64, settled_date: Option<TradeDate>) -> anyhow::Result<()> {
         let Some(mut trade) = self.state.get_tables().trades.get(&number).cloned() else {
             return Ok(());
         };
+        let has_pending_siblings = trade.summary.is_child
+            && self.state.get_tables().child_counts.get(&trade.get_key()) > Some(&1);
+        let status = settled_date.map_or(TradeStatus::Cancelled, |date| TradeStatus::Settled {
+            date,
+            has_pending_siblings,
+        });
         // The id of the final status depends on no earlier status.
         trade.status_count = u32::MAX;
         self.report_status(&trade, status)?;
@@ -208,6 +247,7 @@ impl Channel {
                 request_id: request.request_id.as_deref(),
                 own_reference: &request.own_reference,
                 side: Some(trade.summary.side),
+                is_free: trade.summary.amount == 0,
                 status: match status {
                     TradeStatus::Cancelled => {
                         CancellationStatus::Completed { trade_number: number }

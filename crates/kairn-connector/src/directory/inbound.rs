@@ -284,13 +284,15 @@ impl Channel {
         outcome: &Outcome,
     ) -> anyhow::Result<()> {
         let own_reference = &message.own_reference;
-        let side = match &message.instruction {
-            Ok(Instruction::Cancel(cancellation)) => cancellation.side,
-            _ => None,
+        let (side, is_free) = match &message.instruction {
+            Ok(Instruction::Cancel(cancellation)) => {
+                (cancellation.side, cancellation.amount == Some(0))
+            }
+            _ => (None, false),
         };
         let request_id = message.message_id.as_deref();
         let describe_cancellation =
-            |status| Status::Cancellation { request_id, own_reference, side, status };
+            |status| Status::Cancellation { request_id, own_reference, side, is_free, status };
         let (status, subject) = match (outcome, &message.instruction) {
             (&Outcome::Accepted { trade_number, batch_id, .. }, Ok(Instruction::New(trade))) => {
                 return self.confirm_trade(origin, own_reference, trade, (trade_number, batch_id));
@@ -333,7 +335,8 @@ impl Channel {
             settlement_date: trade.settlement_date,
         };
         let is_final = batch_id <= self.state.position.settled_batch
-            && !self.state.get_tables().trades.contains_key(&trade_number);
+            && !self.state.get_tables().trades.contains_key(&trade_number)
+            && !self.state.get_tables().child_counts.contains_key(&get_key(trade));
         let status = if is_final { TradeStatus::AlreadyFinal } else { TradeStatus::Accepted };
         let subject = ("acceptance", &self.state.position.identity, origin, trade_number);
         let status = Status::Trade { trade: &summary, details: &details, status };

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::status::{OwnDetails, TradeSummary};
 
-const FORMAT_MARKER: &[u8] = b"kairn iso20022 state 1\n";
+const FORMAT_MARKER: &[u8] = b"kairn iso20022 state 2\n";
 /// The payload's length, the checksum of that, and the payload's checksum.
 const FRAME_HEADER_BYTES: usize = 12;
 const MIN_REWRITE_BYTES: u64 = 16 << 20;
@@ -35,8 +35,6 @@ pub(super) struct Position {
     pub cursor: u128,
     pub history_epoch: u64,
     pub settled_batch: u64,
-    /// The dates on which the unsettled batches closed.
-    pub close_dates: BTreeMap<u64, TradeDate>,
     /// The last claimed file that has replies, and the number of its messages that have one.
     pub inbound_progress: Option<(FileKey, u64)>,
 }
@@ -87,6 +85,8 @@ pub(super) struct Tables {
     pub details: HashMap<TradeKey, OwnDetails>,
     pub keys_by_own_reference: HashMap<String, TradeKey>,
     pub cancellations: HashMap<u64, CancellationRequest>,
+    /// The number of pending children of each split trade. They share its `details`.
+    pub child_counts: HashMap<TradeKey, usize>,
     /// The batch and number of each trade whose first batch has not settled.
     unbatched: BTreeSet<(u64, u64)>,
 }
@@ -159,6 +159,11 @@ impl State {
                 if trade.batch_id > self.position.settled_batch {
                     tables.unbatched.insert((trade.batch_id, trade.summary.trade_number));
                 }
+                if trade.summary.is_child
+                    && !tables.trades.contains_key(&trade.summary.trade_number)
+                {
+                    *tables.child_counts.entry(trade.get_key()).or_default() += 1;
+                }
                 tables.trades.insert(trade.summary.trade_number, trade);
             }
             Change::SetDetails(key, details) => {
@@ -172,8 +177,16 @@ impl State {
             }
             Change::RemoveTrade(number) => {
                 tables.cancellations.remove(&number);
-                let trade = tables.trades.remove(&number);
-                if let Some(details) = trade.and_then(|it| tables.details.remove(&it.get_key())) {
+                let Some(trade) = tables.trades.remove(&number) else { return };
+                let key = trade.get_key();
+                if let Some(child_count) = tables.child_counts.get_mut(&key) {
+                    *child_count -= usize::from(trade.summary.is_child);
+                    if *child_count > 0 {
+                        return;
+                    }
+                    tables.child_counts.remove(&key);
+                }
+                if let Some(details) = tables.details.remove(&key) {
                     tables.keys_by_own_reference.remove(&details.own_reference);
                 }
             }
@@ -280,6 +293,8 @@ mod tests {
             isin: "DE0007164600".to_owned(),
             quantity: 1,
             amount: 10,
+            settlement_date: None,
+            is_child: false,
         };
         let (holds, wait_reason) = Default::default();
         let trade = PendingTrade {

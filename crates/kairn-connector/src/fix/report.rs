@@ -146,7 +146,7 @@ pub fn read_report(
     check_new_trade(&report)?;
     let parties = read_parties(&report, mapper)?;
     let amount = read_amount(&report, mapper)?;
-    let (amount, currency) = amount.ok_or_else(|| {
+    let payment = amount.ok_or_else(|| {
         let text = "the report needs NetMoney (118), SettlCurrAmt (119) or GrossTradeAmt (381): \
             Kairn does not compute the amount from a price";
         Rejection::new(Code::Amount, text)
@@ -164,8 +164,7 @@ pub fn read_report(
         })?,
         quantity: report.require_text(32, "LastQty", Code::Quantity)?,
         is_face_amount: false,
-        amount,
-        currency,
+        payment: Some(payment),
         options: SettlementOptions {
             settlement_date: report.find_date(64, Code::SettlementDate)?,
             ..SettlementOptions::default()
@@ -216,7 +215,7 @@ fn check_new_trade(report: &Entry) -> Result<(), Rejection> {
     match (report.find_text(63), report.find_text(64)) {
         (None | Some("0" | "1"), _) | (Some("2" | "3" | "4" | "5" | "6" | "9"), Some(_)) => Ok(()),
         _ => {
-            let predicate = "defers the settlement, and Kairn settles a trade at once";
+            let predicate = "does not fix the settlement date; give SettlDate (64), and a SettlType without a condition";
             Err(report.reject_value(63, Code::SettlementDate, predicate))
         }
     }

@@ -23,7 +23,7 @@ impl<W: Write> MessageWriter<W> {
     /// `message_id` has at most 35 characters.
     pub fn write_status(&mut self, message_id: &str, status: Status) -> io::Result<()> {
         let (definition, root) = match status {
-            Status::Trade { status: TradeStatus::Settled(_), .. } => CONFIRMATION,
+            Status::Trade { status: TradeStatus::Settled { .. }, .. } => CONFIRMATION,
             Status::Trade { .. } | Status::Rejected { .. } => STATUS_ADVICE,
             Status::Cancellation { .. } => CANCELLATION_ADVICE,
         };
@@ -33,7 +33,9 @@ impl<W: Write> MessageWriter<W> {
             Status::Trade { trade, details, status } => {
                 let trade = DescribedTrade { trade, details, owner };
                 match status {
-                    TradeStatus::Settled(date) => trade.add_confirmation(xml, date),
+                    TradeStatus::Settled { date, has_pending_siblings } => {
+                        trade.add_confirmation(xml, date, has_pending_siblings)
+                    }
                     status => trade.add_advice(xml, status),
                 }
             }
@@ -41,9 +43,14 @@ impl<W: Write> MessageWriter<W> {
                 xml.add_text("TxId/AcctOwnrTxId", get_mandatory_reference(own_reference));
                 add_reason(xml, "PrcgSts/Rjctd", get_rejection_code(rejection), &rejection.text);
             }
-            Status::Cancellation { request_id, own_reference, side, status } => {
+            Status::Cancellation { request_id, own_reference, side, is_free, status } => {
                 xml.add_text("CxlReqRef", request_id.unwrap_or(NO_REFERENCE));
-                add_cancellation(xml, get_mandatory_reference(own_reference), side, status);
+                add_cancellation(
+                    xml,
+                    get_mandatory_reference(own_reference),
+                    (side, is_free),
+                    status,
+                );
             }
         });
         self.end_message()
@@ -81,7 +88,9 @@ fn get_pending_code(wait_reason: &str) -> &'static str {
         "counterparty_securities" => "CLAC",
         "own_hold" => "PREA",
         "counterparty_hold" => "PRCY",
-        "next_batch" => "FUTU",
+        "next_batch" | "not_due" | "network_closed" => "FUTU",
+        "awaits_predecessor" => "LINK",
+        "split" => "PART",
         _ => "OTHR",
     }
 }
@@ -98,9 +107,9 @@ fn add_reason(xml: &mut XmlBuffer, path: &str, code: &str, text: &str) {
     });
 }
 
-fn add_movement(xml: &mut XmlBuffer, side: Side) {
+fn add_movement(xml: &mut XmlBuffer, side: Side, is_free: bool) {
     xml.add_text("SctiesMvmntTp", if side == Side::Buy { "RECE" } else { "DELI" });
-    xml.add_text("Pmt", "APMT");
+    xml.add_text("Pmt", if is_free { "FREE" } else { "APMT" });
 }
 
 fn add_trade_number(xml: &mut XmlBuffer, trade_number: u64) {
@@ -112,7 +121,7 @@ fn add_trade_number(xml: &mut XmlBuffer, trade_number: u64) {
 fn add_cancellation(
     xml: &mut XmlBuffer,
     own_reference: &str,
-    side: Option<Side>,
+    (side, is_free): (Option<Side>, bool),
     status: CancellationStatus,
 ) {
     use CancellationStatus::*;
@@ -123,7 +132,7 @@ fn add_cancellation(
         match side {
             Some(side) => xml.add_group("AcctOwnrTxId/SctiesSttlmTxId", |xml| {
                 xml.add_text("TxId", own_reference);
-                add_movement(xml, side);
+                add_movement(xml, side, is_free);
             }),
             None => xml.add_text("AcctOwnrTxId/OthrTxId/Id", own_reference),
         }
@@ -166,7 +175,7 @@ impl DescribedTrade<'_> {
             self.add_common_id(xml);
         });
         match status {
-            TradeStatus::Accepted | TradeStatus::Settled(_) => {
+            TradeStatus::Accepted | TradeStatus::Settled { .. } => {
                 xml.add_text("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE")
             }
             TradeStatus::AlreadyFinal => {
@@ -195,13 +204,13 @@ impl DescribedTrade<'_> {
         xml.add_group("TxDtls", |xml| {
             self.add_uti(xml);
             self.add_account(xml);
-            xml.add_text("FinInstrmId/ISIN", &self.trade.isin);
+            self.add_instrument(xml);
             xml.add_group("SttlmQty", |xml| self.add_quantity(xml));
-            xml.add_group("SttlmAmt", |xml| self.add_amount(xml));
-            let settlement_date = self.details.settlement_date.unwrap_or(self.trade.trade_date);
+            self.add_amount(xml, "SttlmAmt");
+            let settlement_date = self.get_settlement_date().unwrap_or(self.trade.trade_date);
             xml.add_text("SttlmDt/Dt/Dt", &settlement_date.to_string());
             xml.add_text("TradDt/Dt/Dt", &self.trade.trade_date.to_string());
-            add_movement(xml, self.trade.side);
+            add_movement(xml, self.trade.side, self.trade.amount == 0);
             xml.add_text("SttlmParams/SctiesTxTp/Cd", "TRAD");
             self.add_party(xml, Side::Buy);
             self.add_party(xml, Side::Sell);
@@ -209,22 +218,33 @@ impl DescribedTrade<'_> {
         });
     }
 
-    fn add_confirmation(&self, xml: &mut XmlBuffer, effective_date: TradeDate) {
+    fn add_confirmation(
+        &self,
+        xml: &mut XmlBuffer,
+        effective_date: TradeDate,
+        has_pending_siblings: bool,
+    ) {
         xml.add_group("TxIdDtls", |xml| {
             self.add_references(xml);
-            add_movement(xml, self.trade.side);
+            add_movement(xml, self.trade.side, self.trade.amount == 0);
             self.add_common_id(xml);
         });
+        if self.trade.is_child {
+            xml.add_text(
+                "AddtlParams/PrtlSttlm",
+                if has_pending_siblings { "PAIN" } else { "PARC" },
+            );
+        }
         xml.add_group("TradDtls", |xml| {
             self.add_uti(xml);
             xml.add_text("TradDt/Dt/Dt", &self.trade.trade_date.to_string());
-            if let Some(date) = self.details.settlement_date {
+            if let Some(date) = self.get_settlement_date() {
                 xml.add_text("SttlmDt/Dt/Dt", &date.to_string());
             }
             xml.add_text("FctvSttlmDt/Dt/Dt", &effective_date.to_string());
             self.add_long_id(xml);
         });
-        xml.add_text("FinInstrmId/ISIN", &self.trade.isin);
+        self.add_instrument(xml);
         xml.add_group("QtyAndAcctDtls", |xml| {
             xml.add_group("SttldQty", |xml| self.add_quantity(xml));
             self.add_account(xml);
@@ -232,7 +252,7 @@ impl DescribedTrade<'_> {
         xml.add_text("SttlmParams/SctiesTxTp/Cd", "TRAD");
         self.add_party(xml, Side::Sell);
         self.add_party(xml, Side::Buy);
-        xml.add_group("SttldAmt", |xml| self.add_amount(xml));
+        self.add_amount(xml, "SttldAmt");
     }
 
     fn add_references(&self, xml: &mut XmlBuffer) {
@@ -270,8 +290,24 @@ impl DescribedTrade<'_> {
         xml.add_text(path, &self.trade.quantity.to_string());
     }
 
-    fn add_amount(&self, xml: &mut XmlBuffer) {
-        xml.add_cash(self.trade.amount.into(), &self.owner.currency, self.trade.side == Side::Sell);
+    fn get_settlement_date(&self) -> Option<TradeDate> {
+        self.trade.settlement_date.or(self.details.settlement_date)
+    }
+
+    fn add_instrument(&self, xml: &mut XmlBuffer) {
+        match self.trade.isin.as_str() {
+            "" => xml.add_text("FinInstrmId/Desc", "payment free of delivery"),
+            isin => xml.add_text("FinInstrmId/ISIN", isin),
+        }
+    }
+
+    fn add_amount(&self, xml: &mut XmlBuffer, path: &str) {
+        let TradeSummary { amount, side, .. } = *self.trade;
+        if amount > 0 {
+            xml.add_group(path, |xml| {
+                xml.add_cash(amount.into(), &self.owner.currency, side == Side::Sell)
+            });
+        }
     }
 
     fn add_party(&self, xml: &mut XmlBuffer, side: Side) {

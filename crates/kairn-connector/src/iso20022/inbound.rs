@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Cancellation, FileError, InboundMessage, Instruction, NewTrade, Rejection,
     RejectionCode as Code, SettlementOptions, Side, TradeFields, TradeMapper, TradeTarget,
-    truncate_text,
+    decimal::parse_scaled, truncate_text,
 };
 
 /// Returns the messages of one file, and ends after an error. That error refuses the whole file, so
@@ -107,19 +107,60 @@ fn read_side(document: &Document) -> Result<Side, Rejection> {
     }
 }
 
-fn read_options(document: &Document) -> Result<SettlementOptions, Rejection> {
-    let read_flag = |field, unset: &[&str], set: &[&str]| match document.get_token(field) {
+fn read_flag(
+    document: &Document,
+    field: Field,
+    unset: &[&str],
+    set: &[&str],
+) -> Result<bool, Rejection> {
+    match document.get_token(field) {
         Some(text) if set.contains(&text) => Ok(true),
         Some(text) if unset.contains(&text) => Ok(false),
         None if field != Field::Payment => Ok(false),
         _ => Err(reject_field(document, field, Code::Other, "is not a valid code")),
-    };
+    }
+}
+
+fn read_options(document: &Document) -> Result<SettlementOptions, Rejection> {
+    if matches!(document.get_token(Field::Partial), Some("PARC" | "PARQ")) {
+        let predicate =
+            "limits partial settlement by a threshold, and Kairn has none; give PART or NPAR";
+        return Err(reject_field(document, Field::Partial, Code::Unsupported, predicate));
+    }
     Ok(SettlementOptions {
         settlement_date: read_date(document, Field::SettlementDate, Code::SettlementDate)?,
-        is_free_of_payment: read_flag(Field::Payment, &["APMT"], &["FREE"])?,
-        is_held: read_flag(Field::Hold, &["false", "0"], &["true", "1"])?,
-        allows_partial: read_flag(Field::Partial, &["NPAR"], &["PART", "PARC", "PARQ"])?,
+        is_held: read_flag(document, Field::Hold, &["false", "0"], &["true", "1"])?,
+        allows_partial: read_flag(document, Field::Partial, &["NPAR"], &["PART"])?,
     })
+}
+
+/// Returns whether the message names a delivery free of payment, which can have no amount but 0.
+fn read_free_flag(document: &Document) -> Result<bool, Rejection> {
+    let is_free = read_flag(document, Field::Payment, &["APMT"], &["FREE"])?;
+    if is_free && document.get_token(Field::Amount).is_some_and(|it| parse_scaled(it, 0) != Ok(0)) {
+        return Err(reject_field(
+            document,
+            Field::Amount,
+            Code::Amount,
+            "is not 0, but Pmt is FREE",
+        ));
+    }
+    Ok(is_free)
+}
+
+/// Returns the amount and its currency, unless the delivery is free of payment.
+fn read_payment(document: &Document, side: Side) -> Result<Option<(&str, &str)>, Rejection> {
+    if read_free_flag(document)? {
+        return Ok(None);
+    }
+    let amount = require_token(document, Field::Amount, Code::Amount)?;
+    if document.get_token(Field::CashDirection)
+        != Some(if side == Side::Buy { "DBIT" } else { "CRDT" })
+    {
+        let predicate = "does not fit SctiesMvmntTp: the receiver of the securities must pay";
+        return Err(reject_field(document, Field::CashDirection, Code::Amount, predicate));
+    }
+    Ok(Some((amount, require_token(document, Field::Currency, Code::Currency)?)))
 }
 
 /// An XML date can have a time zone, which does not change the day that it names.
@@ -199,21 +240,15 @@ fn read_trade(
     if options.settlement_date.is_none() {
         return reject(Field::SettlementDate, Code::SettlementDate, "");
     }
-    // A free delivery has no amount, and that must not be the reason.
-    options.check(trade_date, today)?;
     let value_date = read_date(document, Field::ValueDate, Code::SettlementDate)?;
     if value_date.is_some() && value_date != options.settlement_date {
         return reject(Field::ValueDate, Code::SettlementDate, "differs from the settlement date");
     }
-    let (own_party, own_account, counterparty, cash_direction) = match side {
-        Side::Buy => (Field::Receiver, Field::ReceiverAccount, Field::Deliverer, "DBIT"),
-        Side::Sell => (Field::Deliverer, Field::DelivererAccount, Field::Receiver, "CRDT"),
+    let (own_party, own_account, counterparty) = match side {
+        Side::Buy => (Field::Receiver, Field::ReceiverAccount, Field::Deliverer),
+        Side::Sell => (Field::Deliverer, Field::DelivererAccount, Field::Receiver),
     };
-    let amount = require_token(document, Field::Amount, Code::Amount)?;
-    if document.get_token(Field::CashDirection) != Some(cash_direction) {
-        let predicate = "does not fit SctiesMvmntTp: the receiver of the securities must pay";
-        return reject(Field::CashDirection, Code::Amount, predicate);
-    }
+    let payment = read_payment(document, side)?;
     for (field, code) in [(own_account, Code::Account), (Field::CashAccount, Code::CashAccount)] {
         let result = document.get_text(field).map_or(Ok(()), |it| mapper.check_account(it));
         result.map_err(|rejection| Rejection { code, ..rejection })?;
@@ -239,8 +274,7 @@ fn read_trade(
         isin: require_token(document, Field::Isin, Code::Instrument)?,
         quantity,
         is_face_amount,
-        amount,
-        currency: require_token(document, Field::Currency, Code::Currency)?,
+        payment,
         options,
     };
     mapper.map_trade(&fields, today)
@@ -252,10 +286,7 @@ fn read_cancellation(
     mapper: &TradeMapper,
     own_reference: Option<&str>,
 ) -> Result<Cancellation, Rejection> {
-    if read_options(document)?.is_free_of_payment {
-        let predicate = "names a delivery free of payment, and Kairn has none";
-        return Err(reject_field(document, Field::Payment, Code::UnknownTrade, predicate));
-    }
+    let is_free = read_free_flag(document)?;
     let mut numbers = [Field::InfrastructureId, Field::ServicerId].into_iter();
     let number = numbers.find_map(|field| document.get_token(field)?.parse().ok());
     let target = number.map(TradeTarget::Number);
@@ -276,6 +307,9 @@ fn read_cancellation(
         side: Some(read_side(document)?),
         isin: isin.map(str::to_owned),
         quantity: read_quantity(document)?.map(|it| mapper.parse_quantity(it.0)).transpose()?,
-        amount: document.get_token(Field::Amount).map(parse_amount).transpose()?,
+        amount: match is_free {
+            true => Some(0),
+            false => document.get_token(Field::Amount).map(parse_amount).transpose()?,
+        },
     })
 }

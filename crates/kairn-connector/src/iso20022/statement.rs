@@ -73,7 +73,7 @@ fn for_each_row(
     let (headers, mut record) = (reader.headers()?.clone(), csv::StringRecord::new());
     while reader.read_record(&mut record)? {
         let row: Row = record.deserialize(Some(&headers)).context("the node's statement")?;
-        if matches!(row.record, "settled" | "cancelled" | "pending") {
+        if matches!(row.record, "settled" | "cancelled" | "split" | "pending") {
             break;
         }
         visit(row)?;

@@ -133,9 +133,8 @@ fn rejects_each_field_that_kairn_cannot_honour() {
     let linked_depositories = add_after("<DlvrgSttlmPties>", &depository("DAKVDEFF"))
         .replace("<RcvgSttlmPties>", &format!("<RcvgSttlmPties>{}", depository("SICVFRPP")));
     for (text, code, expected) in [
-        (edit_message("APMT", "FREE"), Code::Unsupported, "free of payment"),
+        (edit_message("APMT", "FREE"), Code::Amount, "Pmt is FREE"),
         (edit_message("<Pmt>APMT</Pmt>", ""), Code::Other, "Pmt is missing"),
-        (add_parameter("<HldInd><Ind>true</Ind></HldInd>"), Code::Unsupported, "on hold"),
         (add_parameter("<HldInd><Ind>yes</Ind></HldInd>"), Code::Other, "HldInd/Ind \"yes\""),
         (add_parameter("<HldInd>true</HldInd>"), Code::Other, "HldInd has text"),
         (add_parameter("<PrtlSttlmInd>PARQ</PrtlSttlmInd>"), Code::Unsupported, "partial"),
@@ -161,9 +160,9 @@ fn rejects_each_field_that_kairn_cannot_honour() {
         ),
         (edit_message("<Cd>TRAD", "<Cd>REPU"), Code::TransactionType, "REPU"),
         (
-            edit_message("08</Dt></Dt></SttlmDt>", "09</Dt></Dt></SttlmDt>"),
+            edit_message("08</Dt></Dt></SttlmDt>", "01</Dt></Dt></SttlmDt>"),
             Code::SettlementDate,
-            "after today",
+            "before trade date",
         ),
         (edit_message("DBIT", "CRDT"), Code::Amount, "CdtDbtInd"),
         (edit_message("EUR", "GBP"), Code::Currency, "GBP"),

@@ -14,6 +14,8 @@ use kairn_protocol::TradeDate;
 use crate::messages::*;
 
 const DATE: TradeDate = TradeDate(20_826);
+const SETTLED: TradeStatus =
+    TradeStatus::Settled { date: TradeDate(DATE.0 + 1), has_pending_siblings: false };
 
 fn create_owner() -> AccountOwner {
     AccountOwner::new("BANKDEFF", "EUR", &["<1099>".to_owned()])
@@ -29,6 +31,8 @@ fn create_trade(trade_id: &str, side: Side) -> TradeSummary {
         isin: "US0378331005".to_owned(),
         quantity: 500,
         amount: 53_630,
+        settlement_date: None,
+        is_child: false,
     }
 }
 
@@ -58,6 +62,10 @@ fn trade_statuses_have_standard_codes() {
         (TradeStatus::Pending("own_hold"), "PREA"),
         (TradeStatus::Pending("counterparty_hold"), "PRCY"),
         (TradeStatus::Pending("next_batch"), "FUTU"),
+        (TradeStatus::Pending("not_due"), "FUTU"),
+        (TradeStatus::Pending("network_closed"), "FUTU"),
+        (TradeStatus::Pending("awaits_predecessor"), "LINK"),
+        (TradeStatus::Pending("split"), ">PART<"),
         (TradeStatus::Pending("suspended"), "OTHR</Cd></Cd><AddtlRsnInf>suspended"),
         (TradeStatus::CancellationRequested { is_own: true }, "<PdgCxl>"),
         (TradeStatus::CancellationRequested { is_own: false }, "<CxlReqd>"),
@@ -79,12 +87,11 @@ fn confirmation_repeats_the_instruction_and_carries_any_trade_id() {
         (&uti.to_lowercase(), format!("trade_id={}<", uti.to_lowercase())),
     ] {
         let trade = &create_trade(trade_id, Side::Sell);
-        for status in [TradeStatus::Accepted, TradeStatus::Settled(TradeDate(DATE.0 + 1))] {
+        for status in [TradeStatus::Accepted, SETTLED] {
             expect_output(Status::Trade { trade, details, status }, &[&expected]);
         }
     }
-    let (trade, status) =
-        (&create_trade("T-1", Side::Sell), TradeStatus::Settled(TradeDate(DATE.0 + 1)));
+    let (trade, status) = (&create_trade("T-1", Side::Sell), SETTLED);
     let expected = [
         "sese.025",
         "<AcctOwnrTxId>&lt;/TxId&gt;&amp;é<",
@@ -95,6 +102,26 @@ fn confirmation_repeats_the_instruction_and_carries_any_trade_id() {
         "<RcvgSttlmPties><Pty1><Id><AnyBIC>BANKFRPP",
     ];
     expect_output(Status::Trade { trade, details, status }, &expected);
+}
+
+#[test]
+fn statuses_describe_kinds_dates_and_children() {
+    let (plain, details) = (create_trade("T-1", Side::Sell), &OwnDetails::default());
+    let settlement_date = Some(TradeDate(DATE.0 + 3));
+    for (trade, expected) in [
+        (TradeSummary { amount: 0, ..plain.clone() }, "<Pmt>FREE"),
+        (TradeSummary { isin: String::new(), quantity: 0, ..plain.clone() }, "<Desc>payment"),
+        (TradeSummary { settlement_date, ..plain.clone() }, "<SttlmDt><Dt><Dt>2027-01-11"),
+    ] {
+        for status in [TradeStatus::Accepted, SETTLED] {
+            expect_output(Status::Trade { trade: &trade, details, status }, &[expected]);
+        }
+    }
+    let trade = &TradeSummary { is_child: true, ..plain };
+    for (has_pending_siblings, expected) in [(true, "PAIN"), (false, "PARC")] {
+        let status = TradeStatus::Settled { date: DATE, has_pending_siblings };
+        expect_output(Status::Trade { trade, details, status }, &[expected]);
+    }
 }
 
 #[test]
@@ -123,8 +150,13 @@ fn rejections_have_standard_codes_and_a_bounded_reason() {
             &[instruction_code, &reason],
         );
         let status = CancellationStatus::Rejected(rejection);
-        let status =
-            Status::Cancellation { request_id: None, own_reference: "", side: None, status };
+        let status = Status::Cancellation {
+            request_id: None,
+            own_reference: "",
+            side: None,
+            is_free: false,
+            status,
+        };
         expect_output(status, &["sese.027", cancellation_code]);
     }
     for (status, expected) in [
@@ -132,8 +164,12 @@ fn rejections_have_standard_codes_and_a_bounded_reason() {
         (CancellationStatus::Completed { trade_number: 7 }, "CANI"),
     ] {
         let (request_id, side) = (Some("C-1"), Some(Side::Sell));
-        let status = Status::Cancellation { request_id, own_reference: "A", side, status };
-        expect_output(status, &[expected, "<CxlReqRef>C-1", "<AcctSvcrTxId>7", "DELI"]);
+        let status =
+            Status::Cancellation { request_id, own_reference: "A", side, is_free: true, status };
+        expect_output(
+            status,
+            &[expected, "<Pmt>FREE", "<CxlReqRef>C-1", "<AcctSvcrTxId>7", "DELI"],
+        );
     }
 }
 

@@ -160,6 +160,46 @@ fn connector_reports_each_step_of_a_trade() {
 }
 
 #[test]
+fn connector_maps_dates_holds_free_deliveries_and_partial_settlement() {
+    let mut workspace = Workspace::start_trading_network("");
+    let seller = Directories::start_connector(&mut workspace, SELLER);
+    let workspace = &workspace;
+    let add_parameter = |references, element: &str| {
+        format_sale(workspace, references)
+            .replace("<SttlmParams>", &format!("<SttlmParams>{element}"))
+    };
+    let later_date = kairn_protocol::TradeDate(workspace.trade_date.0 + 3);
+    let format_date = |date| format!("<SttlmDt><Dt><Dt>{date}<");
+    let partial = add_parameter(("S4", "T4"), "")
+        .replace("</SttlmParams>", "<PrtlSttlmInd>PART</PrtlSttlmInd></SttlmParams>");
+    let sales = [
+        format_sale(workspace, ("S1", "T1"))
+            .replace(&format_date(workspace.trade_date), &format_date(later_date)),
+        add_parameter(("S2", "T2"), "<HldInd><Ind>true</Ind></HldInd>"),
+        format_sale(workspace, ("S3", "T3")).replace("APMT", "FREE").replace(">0.10<", ">0<"),
+        partial.replace("<Unit>1<", "<Unit>1000<").replace(">0.10<", ">10.00<"),
+    ];
+    workspace.get_text(&format!("agreements {SELLER} unlimited --mode trusted --as {BUYER}"));
+    seller.send_file(workspace, "sales", &sales.concat());
+    seller.wait_for_message(workspace, &[">S4<", "<AckdAccptd>"]);
+    workspace.start_batches();
+    seller.wait_for_message(workspace, &[">S1<", "FUTU", "not_due", &format_date(later_date)]);
+    seller.wait_for_message(workspace, &[">S2<", "PREA"]);
+    seller.wait_for_message(workspace, &["sese.025", ">S3<", "<Pmt>FREE"]);
+    seller.wait_for_message(workspace, &[">S4<", "LACK"]);
+
+    workspace.get_text(&format!("split T4 10 --as {SELLER}"));
+    seller.wait_for_message(workspace, &[">S4<", ">PART<"]);
+    seller.wait_for_message(workspace, &["sese.025", ">S4<", "PAIN", "<Unit>10<", ">0.10<"]);
+    workspace.get_text(&format!("deposit {SELLER} {ISIN} 1000"));
+    seller.wait_for_message(workspace, &["sese.025", ">S4<", "PARC", "<Unit>990<", ">9.90<"]);
+    let messages = seller.list_messages(workspace);
+    assert_eq!(messages.iter().filter(|it| it.contains("sese.025")).count(), 3);
+    assert!(!messages.iter().any(|it| it.contains("<Canc>")), "the parent is not cancelled");
+    validate_messages(&messages.concat());
+}
+
+#[test]
 fn killed_connector_confirms_each_trade_under_one_message_id() {
     const ROUND_COUNT: usize = 8;
     const TRADES_PER_ROUND: usize = 500;

@@ -148,7 +148,9 @@ fn field_that_changes_the_meaning_rejects_the_report() {
         let tag = fields.split('=').next().unwrap();
         expect_rejection(&add_fields(fields), &format!("tag {tag} "));
     }
-    expect_rejection(&add_fields("64=20270109"), "settlement date 2027-01-09");
+    expect_rejection(&add_fields("64=20260109"), "settlement date 2026-01-09");
+    let dated = read_trade(&add_fields("63=3|64=20270112"));
+    assert_eq!(dated.request.settlement_date.as_deref(), Some("2027-01-12"));
     expect_rejection(&add_fields("120=USD"), "one currency");
     expect_rejection(&add_fields("32=5"), "tag 32 appears more than once");
     expect_rejection(&edit_report(ONE_SIDE, "54=1", "54=F"), "tag 54");
