@@ -4,6 +4,7 @@
 //! never held. The [`ResultCollector`] turns event streams into result files, whether a cluster or
 //! a replay produced them. `docs/scenarios.md` defines the files.
 
+mod calendar;
 mod name_index;
 mod replay;
 mod results;
@@ -13,6 +14,7 @@ mod scenario_reader;
 mod scenario_writer;
 mod trade_reader;
 
+pub use calendar::ScheduledTerms;
 pub use kairn_table::InputError;
 use kairn_table::jobs;
 pub use replay::*;

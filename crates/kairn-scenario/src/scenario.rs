@@ -1,9 +1,11 @@
 //! A scenario without its trades, and the commands that set a network up for it.
 
+use std::borrow::Cow;
+
 use kairn_protocol::{
-    Agreement, AgreementLimit, AgreementMode, AssetAmount, AssetId, BatchId, Command, Deposit,
-    Instruction, IssuerId, MemberId, Parameters, Principal, TradeDate, TradeId, TradeNumber,
-    limits::MAX_COMMAND_ITEMS,
+    Agreement, AgreementLimit, AgreementMode, AssetAmount, AssetId, BatchId, CHILD_ID_SEPARATOR,
+    Command, Deposit, Instruction, IssuerId, MemberId, Parameters, Principal, SplitRequest,
+    TradeDate, TradeId, TradeInstruction, TradeNumber, TradeReference, limits::MAX_COMMAND_ITEMS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,13 @@ pub struct Settings {
     pub drain_batches: u64,
     /// Of every member with every other.
     pub agreements: AgreementMode,
+    /// The date from which `settlement_date` counts. Without it, that is today's UTC date.
+    #[serde(with = "crate::calendar::toml_date", skip_serializing_if = "Option::is_none")]
+    pub trade_date: Option<TradeDate>,
+    /// The `time_ms` at which the trade date ends. Without it, that is `opening_ms`.
+    pub cutoff_ms: Option<u64>,
+    /// The `time_ms` at which the next date opens. Without it, the network has no calendar.
+    pub opening_ms: Option<u64>,
 }
 
 impl Default for Settings {
@@ -36,6 +45,9 @@ impl Default for Settings {
             funding_timeout_ms,
             drain_batches: 3,
             agreements: AgreementMode::Trusted,
+            trade_date: None,
+            cutoff_ms: None,
+            opening_ms: None,
         }
     }
 }
@@ -84,26 +96,68 @@ impl ScenarioEvent {
     }
 }
 
-/// A row of `events.csv` that holds, releases or cancels a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TradeAction {
+    Instruct(Instruction),
+    /// `quantity` is that of the first child.
+    Split {
+        quantity: u64,
+    },
+}
+
+/// A row of `events.csv` that holds, releases, cancels or splits a trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScheduledInstruction {
     pub time_ms: u64,
     pub member: MemberId,
+    /// Of the submitted trade.
     pub trade_id: TradeId,
-    pub instruction: Instruction,
+    /// Selects a descendant of that trade; see [`kairn_protocol::SplitChild::part`].
+    pub part: Option<u16>,
+    pub action: TradeAction,
 }
 
 impl ScheduledInstruction {
-    /// `number` is that of the member's trade with the id, if the ledger has accepted one.
-    pub(crate) fn to_command(self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
-        match (self.instruction, number) {
-            (Instruction::Hold, Some(trade)) => Command::Hold { trade },
-            (Instruction::Release, Some(trade)) => Command::Release { trade },
-            (Instruction::Cancel, Some(trade)) => Command::Cancel { trade },
-            (instruction, None) => {
-                Command::InstructId { instruction, id: (trade_date, self.trade_id.compute_key()) }
+    pub fn new(
+        time_ms: u64,
+        member: MemberId,
+        trade_id: TradeId,
+        instruction: Instruction,
+    ) -> Self {
+        Self { time_ms, member, trade_id, part: None, action: TradeAction::Instruct(instruction) }
+    }
+
+    pub(crate) fn is_split(&self) -> bool {
+        matches!(self.action, TradeAction::Split { .. })
+    }
+
+    /// Returns the command of rules 6. `number` is that of the named trade, if the ledger has accepted it.
+    pub fn to_command(self, trade_date: TradeDate, number: Option<TradeNumber>) -> Command {
+        // No trade has this number.
+        let trade = number.unwrap_or(TradeNumber(0));
+        let instruction = match self.action {
+            TradeAction::Split { quantity } => {
+                return Command::SplitTrades(vec![SplitRequest { trade, quantity }]);
             }
-        }
+            TradeAction::Instruct(Instruction::Hold) => TradeInstruction::Hold,
+            TradeAction::Instruct(Instruction::Release) => {
+                TradeInstruction::Release { accepted_terms: None }
+            }
+            TradeAction::Instruct(Instruction::Cancel) => TradeInstruction::Cancel,
+        };
+        let reference = match (number, self.part) {
+            (None, None) => TradeReference::Id(trade_date, self.trade_id),
+            _ => TradeReference::Number(trade),
+        };
+        Command::InstructTrades(vec![(reference, instruction)])
+    }
+}
+
+/// Returns the id of a submitted trade, or of its descendant with `part`.
+pub(crate) fn format_trade_id(trade_id: &TradeId, part: Option<u16>) -> Cow<'_, str> {
+    match part {
+        None => trade_id.as_str().into(),
+        Some(part) => format!("{trade_id}{CHILD_ID_SEPARATOR}{part}").into(),
     }
 }
 

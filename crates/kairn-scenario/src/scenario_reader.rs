@@ -8,15 +8,15 @@ use std::{
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{
-    AssetAmount, AssetId, DAY_MS, Deposit, Instruction, MemberId, ParseError, TradeId,
-    is_valid_bic,
+    AssetAmount, AssetId, CHILD_ID_SEPARATOR, DAY_MS, Deposit, Instruction, MemberId, ParseError,
+    TradeId, is_valid_bic,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
     parse_amount, parse_bic, parse_currency, parse_isin,
 };
 use kairn_table::{InputError, Row, Table};
 
 use crate::{
-    Action, Scenario, ScenarioEvent, ScenarioMember, ScheduledInstruction, Settings,
+    Action, Scenario, ScenarioEvent, ScenarioMember, ScheduledInstruction, Settings, TradeAction,
     name_index::NameIndex, scenario::MAX_SCENARIO_DAYS,
 };
 
@@ -68,6 +68,9 @@ fn read_settings(path: &Path) -> Result<Settings, InputError> {
         let cause = "batch_interval_ms must be from 1 to 86400000";
         return Err(build_error(text.find("batch_interval_ms"), cause));
     }
+    settings
+        .validate_day()
+        .map_err(|(key, predicate)| build_error(text.find(key), &format!("{key} {predicate}")))?;
     Ok(settings)
 }
 
@@ -132,9 +135,6 @@ pub(crate) fn describe_time_order(previous_time_ms: u64) -> String {
     format!("is below the previous row's {previous_time_ms}; rows must be in time order")
 }
 
-/// Ends the message for a part of the scenario format that the ledger cannot honour.
-pub(crate) const UNSUPPORTED: &str = "is not supported by this release";
-
 /// Returns whether `texts` start with a `time_ms`, and have the next two columns too.
 pub(crate) fn is_timed_row(texts: &[String]) -> bool {
     parse_amount(&texts[0]).is_ok() && texts[1..3].iter().all(|text| !text.is_empty())
@@ -193,18 +193,30 @@ fn read_instruction(
     row: Row,
     names: &NameIndex,
     time_ms: u64,
-    instruction: Instruction,
+    action: TradeAction,
 ) -> Result<ScheduledInstruction, InputError> {
-    if row.parse_optional_amount(4)?.is_some_and(|amount| amount > 0) {
+    if matches!(action, TradeAction::Instruct(_))
+        && row.parse_optional_amount(4)?.is_some_and(|amount| amount > 0)
+    {
         return Err(
             row.build_field_error(4, "is not empty or 0; the action concerns the whole trade")
         );
     }
-    let trade_id = TradeId::new(row.get_bytes(5)).ok_or_else(|| match row.has_column(5) {
+    let child_id =
+        str::from_utf8(row.get_bytes(5)).ok().and_then(|it| it.split_once(CHILD_ID_SEPARATOR));
+    let child_id = child_id.and_then(|(id, part)| Some((id.as_bytes(), Some(part.parse().ok()?))));
+    let (id_bytes, part) = child_id.unwrap_or((row.get_bytes(5), None));
+    let trade_id = TradeId::new(id_bytes).ok_or_else(|| match row.has_column(5) {
         true => row.build_field_error(5, "does not have 1 to 52 printable ASCII characters"),
         false => row.build_field_error(1, "needs a column trade_id"),
     })?;
-    Ok(ScheduledInstruction { time_ms, member: read_member(row, 2, names)?, trade_id, instruction })
+    Ok(ScheduledInstruction {
+        time_ms,
+        member: read_member(row, 2, names)?,
+        trade_id,
+        part,
+        action,
+    })
 }
 
 fn read_events(
@@ -217,14 +229,15 @@ fn read_events(
     while let Some(row) = table.read_row()? {
         time_ms = read_time_ms(row, time_ms)?;
         let name = row.get_text(1)?.to_ascii_lowercase();
-        let instruction = match name.as_str() {
-            "hold" => Some(Instruction::Hold),
-            "release" => Some(Instruction::Release),
-            "cancel" => Some(Instruction::Cancel),
+        let trade_action = match name.as_str() {
+            "hold" => Some(TradeAction::Instruct(Instruction::Hold)),
+            "release" => Some(TradeAction::Instruct(Instruction::Release)),
+            "cancel" => Some(TradeAction::Instruct(Instruction::Cancel)),
+            "split" => Some(TradeAction::Split { quantity: row.parse_amount(4)? }),
             _ => None,
         };
-        if let Some(instruction) = instruction {
-            instructions.push(read_instruction(row, names, time_ms, instruction)?);
+        if let Some(action) = trade_action {
+            instructions.push(read_instruction(row, names, time_ms, action)?);
             continue;
         }
         let read_asset_amount =
@@ -241,10 +254,9 @@ fn read_events(
             "withdraw" => Action::Withdraw(read_asset_amount()?),
             "stop_funding" => Action::StopFunding,
             "resume_funding" => Action::ResumeFunding,
-            "split" => return Err(row.build_field_error(1, UNSUPPORTED)),
             _ => {
                 let predicate = "is not authorise, revoke, deposit, withdraw, stop_funding, \
-                    resume_funding, hold, release or cancel";
+                    resume_funding, hold, release, cancel or split";
                 return Err(row.build_field_error(1, predicate));
             }
         };

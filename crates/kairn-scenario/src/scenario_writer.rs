@@ -2,16 +2,18 @@
 
 use std::{fs, io, path::Path};
 
-use kairn_protocol::{AssetAmount, Deposit, Instruction};
+use kairn_protocol::{AssetAmount, AssetId, Deposit, Instruction, TradeDate, TradeKind};
 
 use crate::{
-    Action, OutputError, Scenario, ScenarioRow, ScheduledTrade, TradeRecordRow,
+    Action, OutputError, Scenario, ScenarioRow, ScheduledTrade, TradeAction, TradeRecordRow,
     results::{Names, TableWriter},
+    scenario::format_trade_id,
 };
 
 /// Writes `scenario` and `rows` into a directory that is empty or absent, and returns the numbers of
 /// rows of `trades.csv` and `events.csv`. It streams `rows`, which replace the scenario's own events
-/// and instructions, and omits the rejected ones.
+/// and instructions, and omits the rejected ones. Rows may have optional terms only if the scenario has a
+/// `trade_date`.
 ///
 /// `scenario.toml` is written last, so an interrupted run leaves no valid scenario.
 pub fn write_scenario(
@@ -25,8 +27,10 @@ pub fn write_scenario(
     }
     let names = Names::new(scenario);
     write_opening_state(directory, scenario, &names)?;
-    let header = "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount,hold";
-    let mut trades = TableWriter::create(directory, "trades.csv", header)?;
+    let mut header = "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount,hold".to_owned();
+    let trade_date = scenario.settings.trade_date;
+    header.extend(trade_date.map(|_| ",settlement_date,kind,after,allows_partial"));
+    let mut trades = TableWriter::create(directory, "trades.csv", &header)?;
     let header = "time_ms,action,member,asset,amount,trade_id";
     let mut events = TableWriter::create(directory, "events.csv", header)?;
     let (mut trade_count, mut event_count) = (0, 0);
@@ -35,17 +39,24 @@ pub fn write_scenario(
         let (action, member, asset, amount, trade_id) = match row {
             ScenarioRow::Trade(TradeRecordRow::Rejected(_)) => continue,
             ScenarioRow::Trade(TradeRecordRow::Valid(trade)) => {
-                write_trade(trades.push_integer(time_ms), &trade, &names)?;
+                write_trade(trades.push_integer(time_ms), &trade, &names, trade_date)?;
                 trade_count += 1;
                 continue;
             }
             ScenarioRow::Instruction(it) => {
-                let action = match it.instruction {
-                    Instruction::Hold => "hold",
-                    Instruction::Release => "release",
-                    Instruction::Cancel => "cancel",
+                let (action, amount) = match it.action {
+                    TradeAction::Instruct(Instruction::Hold) => ("hold", 0),
+                    TradeAction::Instruct(Instruction::Release) => ("release", 0),
+                    TradeAction::Instruct(Instruction::Cancel) => ("cancel", 0),
+                    TradeAction::Split { quantity } => ("split", quantity),
                 };
-                (action, it.member, None, 0, Some(it.trade_id))
+                (
+                    action,
+                    it.member,
+                    None,
+                    amount,
+                    format_trade_id(&it.trade_id, it.part).into_owned(),
+                )
             }
             ScenarioRow::Event(event) => {
                 let split = |AssetAmount { asset, amount }| (Some(asset), amount);
@@ -57,13 +68,13 @@ pub fn write_scenario(
                     Action::StopFunding => ("stop_funding", (None, 0)),
                     Action::ResumeFunding => ("resume_funding", (None, 0)),
                 };
-                (action, event.member, asset, amount, None)
+                (action, event.member, asset, amount, String::new())
             }
         };
         events.push_integer(time_ms).push_name(action).push_name(names.get_bic(member));
         events.push_name(asset.map_or("", |asset| names.get_asset_name(asset)));
         events.push_integer(amount);
-        events.push_text(trade_id.as_ref().map_or(&[], |id| id.as_bytes())).end_row()?;
+        events.push_text(trade_id.as_bytes()).end_row()?;
         event_count += 1;
     }
     trades.finish()?;
@@ -80,15 +91,30 @@ fn write_trade(
     row: &mut TableWriter,
     trade: &ScheduledTrade,
     names: &Names,
+    trade_date: Option<TradeDate>,
 ) -> Result<(), OutputError> {
     let terms = trade.terms.to_trade(trade.submitter, Default::default());
     row.push_text(trade.trade_id.as_bytes());
     for member in [trade.submitter, terms.buyer, terms.seller] {
         row.push_name(names.get_bic(member));
     }
-    row.push_name(names.get_asset_name(terms.instrument));
+    let is_payment = terms.instrument == AssetId::CASH;
+    row.push_name(if is_payment { "" } else { names.get_asset_name(terms.instrument) });
     row.push_integer(terms.quantity).push_integer(terms.amount);
-    row.push_name(if trade.is_held { "true" } else { "" }).end_row()
+    row.push_name(if trade.is_held { "true" } else { "" });
+    let Some(trade_date) = trade_date else {
+        assert!(trade.optional_terms.is_plain(), "optional terms need a trade_date");
+        return row.end_row();
+    };
+    let terms = trade.optional_terms.to_optional_terms(trade_date).unwrap_or_default();
+    row.push_name(&terms.settlement_date.map(|date| date.to_string()).unwrap_or_default());
+    row.push_name(match terms.kind {
+        TradeKind::Dvp => "",
+        TradeKind::Free => "free",
+        TradeKind::Payment => "payment",
+    });
+    row.push_text(terms.after.as_ref().map_or(&[], |(_, trade_id)| trade_id.as_bytes()));
+    row.push_name(if terms.allows_partial { "true" } else { "" }).end_row()
 }
 
 fn write_opening_state(

@@ -8,13 +8,16 @@ use std::{
     },
 };
 
-use kairn_protocol::{AssetId, Instruction, MemberId, Side, TradeId, TradeRejection, TradeTerms};
+use kairn_protocol::{
+    AssetId, Instruction, MemberId, Side, TradeDate, TradeId, TradeKind, TradeRejection,
+    TradeTerms, limits::MAX_SETTLEMENT_DAYS, parse_trade_date,
+};
 use kairn_table::{InputError, ParsedBlock, Row, Table};
 
 use crate::{
-    Scenario, ScheduledInstruction,
+    Scenario, ScheduledInstruction, ScheduledTerms,
     name_index::NameIndex,
-    scenario_reader::{UNSUPPORTED, describe_time_order, is_timed_row, read_time_ms},
+    scenario_reader::{describe_time_order, is_timed_row, read_time_ms},
 };
 
 const COLUMNS: [&str; 8] =
@@ -40,11 +43,25 @@ pub struct ScheduledTrade {
     pub trade_id: TradeId,
     pub submitter: MemberId,
     pub terms: TradeTerms,
+    pub optional_terms: ScheduledTerms,
     /// The column `hold`. See [`Self::to_hold`].
     pub is_held: bool,
 }
 
 impl ScheduledTrade {
+    /// Returns a plain trade that is not held.
+    #[inline]
+    pub fn new(time_us: u64, trade_id: TradeId, submitter: MemberId, terms: TradeTerms) -> Self {
+        Self {
+            time_us,
+            trade_id,
+            submitter,
+            terms,
+            optional_terms: Default::default(),
+            is_held: false,
+        }
+    }
+
     /// Returns the row with which the counterparty matches this trade, at the same time.
     #[inline]
     pub fn to_counterparty_row(&self) -> Self {
@@ -56,11 +73,13 @@ impl ScheduledTrade {
     /// Returns the instruction that must apply just before the row, if the row has `hold`.
     #[inline]
     pub fn to_hold(&self) -> Option<ScheduledInstruction> {
-        self.is_held.then_some(ScheduledInstruction {
-            time_ms: self.time_us / 1000,
-            member: self.submitter,
-            trade_id: self.trade_id,
-            instruction: Instruction::Hold,
+        self.is_held.then(|| {
+            ScheduledInstruction::new(
+                self.time_us / 1000,
+                self.submitter,
+                self.trade_id,
+                Instruction::Hold,
+            )
         })
     }
 }
@@ -105,8 +124,9 @@ impl TradeReader {
     /// Opens `trades.csv` in the `directory` from which `scenario` was loaded.
     pub fn open(directory: &Path, scenario: &Scenario) -> Result<Self, InputError> {
         let (path, names) = (directory.join("trades.csv"), NameIndex::new(scenario));
+        let trade_date = scenario.settings.get_trade_date();
         let blocks = Table::open(&path, &COLUMNS, &OPTIONAL_COLUMNS, is_timed_row)?
-            .parse_in_parallel(move |row, previous| parse_trade(row, previous, &names));
+            .parse_in_parallel(move |row, previous| parse_trade(row, previous, &names, trade_date));
         Ok(Self {
             file_name: path.display().to_string(),
             blocks: Box::new(blocks),
@@ -170,21 +190,41 @@ fn read_flag(row: Row, column: usize) -> Result<bool, InputError> {
     Err(row.build_field_error(column, "is not true or false"))
 }
 
-/// Ignoring one of these terms would settle another trade than the row describes.
+/// Returns `None` for an unused field, which is empty or 0.
 #[inline]
-fn refuse_unsupported_terms(row: Row) -> Result<(), InputError> {
-    for column in [SETTLEMENT_DATE, KIND, AFTER] {
-        if !row.get_bytes(column).is_empty() {
-            let text = row.get_text(column)?;
-            if !(matches!(text, "" | "0") || column == KIND && text.eq_ignore_ascii_case("dvp")) {
-                return Err(row.build_field_error(column, UNSUPPORTED));
-            }
-        }
+fn read_used_text(row: Row<'_>, column: usize) -> Result<Option<&str>, InputError> {
+    match row.get_bytes(column).is_empty() {
+        true => Ok(None),
+        false => Ok(Some(row.get_text(column)?).filter(|text| !matches!(*text, "" | "0"))),
     }
-    match read_flag(row, ALLOWS_PARTIAL)? {
-        true => Err(row.build_field_error(ALLOWS_PARTIAL, UNSUPPORTED)),
-        false => Ok(()),
+}
+
+/// The inner error rejects the row alone.
+#[inline]
+fn read_optional_terms(
+    row: Row,
+    trade_date: TradeDate,
+) -> Result<Result<ScheduledTerms, TradeRejection>, InputError> {
+    let kind = match read_used_text(row, KIND)?.map(str::to_ascii_lowercase).as_deref() {
+        None | Some("dvp") => TradeKind::Dvp,
+        Some("free") => TradeKind::Free,
+        Some("payment") => TradeKind::Payment,
+        Some(_) => return Err(row.build_field_error(KIND, "is not dvp, free or payment")),
+    };
+    let allows_partial = read_flag(row, ALLOWS_PARTIAL)?;
+    let mut terms = ScheduledTerms { kind, allows_partial, ..ScheduledTerms::default() };
+    if read_used_text(row, SETTLEMENT_DATE)?.is_some() {
+        let date = row.parse_field(SETTLEMENT_DATE, parse_trade_date)?;
+        let days = date.0.checked_sub(trade_date.0).filter(|days| *days <= MAX_SETTLEMENT_DAYS);
+        let Some(days) = days else { return Ok(Err(TradeRejection::InvalidSettlementDate)) };
+        terms.settlement_days = Some(days);
     }
+    if read_used_text(row, AFTER)?.is_some() {
+        let after = TradeId::new(row.get_bytes(AFTER));
+        let Some(after) = after else { return Ok(Err(TradeRejection::UnknownPredecessor)) };
+        terms.after = Some(after);
+    }
+    Ok(Ok(terms))
 }
 
 #[inline]
@@ -192,12 +232,17 @@ fn parse_trade(
     row: Row,
     previous: Option<&TradeRecordRow>,
     names: &NameIndex,
+    trade_date: TradeDate,
 ) -> Result<TradeRecordRow, InputError> {
     let time_us = read_time_ms(row, previous.map_or(0, |row| row.get_time_us() / 1000))? * 1000;
-    refuse_unsupported_terms(row)?;
+    let optional_terms = read_optional_terms(row, trade_date)?;
     let is_held = read_flag(row, HOLD)?;
-    let (quantity, amount) = (row.parse_amount(QUANTITY)?, row.parse_amount(AMOUNT)?);
-    Ok(match resolve_trade(row, names, time_us, quantity, amount) {
+    let read_size = |column| match optional_terms {
+        Ok(ScheduledTerms { kind: TradeKind::Dvp, .. }) => row.parse_amount(column),
+        _ => row.parse_optional_amount(column).map(Option::unwrap_or_default),
+    };
+    let sizes = (read_size(QUANTITY)?, read_size(AMOUNT)?);
+    Ok(match optional_terms.and_then(|terms| resolve_trade(row, names, time_us, sizes, terms)) {
         Ok(trade) => TradeRecordRow::Valid(ScheduledTrade { is_held, ..trade }),
         Err(reason) => TradeRecordRow::Rejected(Box::new(RejectedRow {
             time_us,
@@ -213,24 +258,34 @@ fn resolve_trade(
     row: Row,
     names: &NameIndex,
     time_us: u64,
-    quantity: u64,
-    amount: u64,
+    (quantity, amount): (u64, u64),
+    optional_terms: ScheduledTerms,
 ) -> Result<ScheduledTrade, TradeRejection> {
     let find_member =
         |column| names.find_member(row.get_bytes(column)).ok_or(TradeRejection::UnknownMember);
     let trade_id = TradeId::new(row.get_bytes(TRADE_ID)).ok_or(TradeRejection::InvalidTradeId)?;
     let (submitter, buyer, seller) =
         (find_member(SUBMITTER)?, find_member(BUYER)?, find_member(SELLER)?);
-    let instrument = names.find_asset(row.get_bytes(ISIN)).filter(|asset| *asset != AssetId::CASH);
-    let instrument = instrument.ok_or(TradeRejection::UnknownInstrument)?;
+    let (kind, isin) = (optional_terms.kind, row.get_bytes(ISIN));
+    let instrument = match kind {
+        TradeKind::Payment if quantity == 0 && matches!(isin.trim_ascii(), b"" | b"0") => {
+            AssetId::CASH
+        }
+        TradeKind::Payment => return Err(TradeRejection::SecuritiesNotAllowed),
+        _ => (names.find_asset(isin).filter(|asset| *asset != AssetId::CASH))
+            .ok_or(TradeRejection::UnknownInstrument)?,
+    };
     let (side, counterparty) = match (submitter == buyer, submitter == seller) {
-        _ if quantity == 0 => return Err(TradeRejection::InvalidQuantity),
-        _ if amount == 0 => return Err(TradeRejection::InvalidAmount),
+        _ if quantity == 0 && kind != TradeKind::Payment => {
+            return Err(TradeRejection::InvalidQuantity);
+        }
+        _ if amount > 0 && kind == TradeKind::Free => return Err(TradeRejection::AmountNotAllowed),
+        _ if amount == 0 && kind != TradeKind::Free => return Err(TradeRejection::InvalidAmount),
         _ if buyer == seller => return Err(TradeRejection::SelfTrade),
         (true, _) => (Side::Buy, seller),
         (_, true) => (Side::Sell, buyer),
         _ => return Err(TradeRejection::SubmitterNotParty),
     };
     let terms = TradeTerms { side, counterparty, instrument, quantity, amount };
-    Ok(ScheduledTrade { time_us, trade_id, submitter, terms, is_held: false })
+    Ok(ScheduledTrade { time_us, trade_id, submitter, terms, optional_terms, is_held: false })
 }

@@ -376,6 +376,116 @@ fn net_positions_may_exceed_64_bits(rules: Rules) {
     assert_eq!(fixture.read_rows("positions.csv")[0], format!("1,$A,EUR,-{}", 3 * u128::from(MAX)));
 }
 
+const DATED_COLUMNS: &str = "settlement_date,kind,after,allows_partial";
+
+#[test]
+fn dated_trades_wait_for_the_opening_and_a_successor_for_its_predecessor() {
+    let fixture = Fixture::new();
+    fixture.write_file(
+        "scenario.toml",
+        "batch_interval_ms = 1000\ntrade_date = 2027-01-08\ncutoff_ms = 1500\nopening_ms = 3500",
+    );
+    fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,60\n$C,");
+    fixture.write_trades_with(
+        DATED_COLUMNS,
+        "0,early,$A,$A,$B,$X,1,1,,,first,
+         0,first,$B,$A,$B,$X,10,20,2027-01-08,,,
+         0,second,$A,$B,$A,$X,10,19,,,first,
+         0,dated,$A,$A,$B,$X,1,2,2027-01-09,,,
+         0,later,$A,$A,$B,$X,1,2,2027-01-10,,,
+         0,past,$A,$A,$B,$X,1,2,2027-01-07,,,
+         0,gift,$B,$A,$B,$X,5,,,free,,
+         0,theft,$A,$A,$B,$X,5,0,,free,,
+         0,priced,$B,$A,$B,$X,5,1,,free,,
+         0,short,$A,$A,$C,$X,5,1,,,,
+         2000,margin,$A,$A,$B,,,7,,payment,,
+         3000,margin,$B,$A,$B,,,7,,payment,,true",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(5, 3, 0));
+    let rejected = fixture.read_rows("acks.csv").into_iter().filter(|it| it.contains("rejected"));
+    let rejected = Vec::from_iter(rejected.map(|row| row.split(',').next().unwrap().to_owned()));
+    assert_eq!(rejected, ["early", "past", "priced", "margin"]);
+    let expected = "first,settled,1 gift,settled,1 second,settled,2 dated,settled,4 margin,settled,4 \
+                    later,pending, theft,pending, short,pending,";
+    assert_eq!(sort_rows(fixture.read_rows("outcomes.csv")), sort_rows(expected.split(' ')));
+    assert!(!fixture.read_rows("positions.csv").iter().any(|row| row.starts_with("3,")));
+    let expected = ["$A,EUR,90", "$A,$X,6", "$B,EUR,10", "$B,$X,94", "$C,EUR,100"];
+    assert_eq!(fixture.read_rows("balances.csv"), expected);
+}
+
+fn sort_rows(rows: impl IntoIterator<Item = impl Into<String>>) -> Vec<String> {
+    let mut rows = Vec::from_iter(rows.into_iter().map(Into::into));
+    rows.sort();
+    rows
+}
+
+#[test]
+fn without_a_calendar_a_date_is_due_from_its_midnight() {
+    let fixture = Fixture::new();
+    fixture.write_file("scenario.toml", "batch_interval_ms = 36000000\ntrade_date = '2027-01-08'");
+    fixture.write_trades_with("settlement_date", "0,a,$A,$A,$B,$X,1,2,2027-01-09");
+    fixture.replay(true).unwrap();
+    assert_eq!(fixture.read_rows("outcomes.csv"), ["a,settled,3"]);
+}
+
+#[test]
+fn children_have_rows_of_their_own_and_follow_instructions_for_their_parent() {
+    let fixture = Fixture::new();
+    fixture.write_trades_with(
+        DATED_COLUMNS,
+        "0,big,$A,$A,$B,$X,150,50,,,,true\n0,whole,$A,$A,$B,$X,150,5,,,,\n0,back,$B,$B,$A,$X,1,0,,free,big,",
+    );
+    fixture.write_file(
+        "events.csv",
+        "time_ms,action,member,asset,amount,trade_id
+         1000,split,$A,,10,big
+         1000,split,$B,,10,whole
+         1000,split,$B,,80,big
+         2000,hold,$A,,,big
+         3000,split,$B,,20,big·2
+         3000,release,$A,,,big·3
+         4000,cancel,$A,,,big
+         4000,cancel,$B,,,big·4",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals::new(2, 1, 2).add_splits(2));
+    let expected = "big,split,2,,, big·1,settled,2,big,80,26 big·2,split,4,big,70,24 \
+                    big·3,settled,4,big·2,20,6 big·4,cancelled,5,big·2,50,18 back,cancelled,5,,, whole,pending,,,,";
+    assert_eq!(sort_rows(fixture.read_rows("outcomes.csv")), sort_rows(expected.split(' ')));
+    let positions = fixture.read_rows("positions.csv");
+    assert!(positions.contains(&"3,$B,$X,-150".to_owned()), "only `whole` waits: {positions:?}");
+
+    let error = Fixture(fixture.0, RULES_5).replay(true).unwrap_err().to_string();
+    assert!(
+        error.contains("trade big has optional terms or a split, which rules 5 lack"),
+        "{error}"
+    );
+}
+
+#[test]
+fn opening_workload_settles_its_dated_trades_in_one_batch() {
+    let spec = WorkloadSpec::new(WorkloadKind::Opening);
+    let spec = WorkloadSpec {
+        rate: 50,
+        member_count: 9,
+        instrument_count: 200,
+        opening_trades: 8000,
+        ..spec
+    };
+    let (opening_batch, workload) =
+        (spec.get_opening_batch() as usize, Workload::new(spec).unwrap());
+    let (fixture, (scenario, rows)) = (Fixture::new(), workload.to_scenario().unwrap());
+    let directory = fixture.0.path().join("opening");
+    kairn_scenario::write_scenario(&directory, &scenario, rows).unwrap();
+    let totals =
+        replay_scenario(&directory, &fixture.get_output_directory(), OPTIONS, &mut |_| {}).unwrap();
+    assert_eq!((totals.accepted, totals.pending), (11_000, workload.count_uncured_trades()));
+    let rows = fixture.read_rows("batches.csv");
+    let counts =
+        Vec::from_iter(rows.iter().map(|it| it.split(',').nth(1).unwrap().parse::<u64>().unwrap()));
+    assert!(counts[..opening_batch - 1].iter().all(|count| *count < 1500), "{counts:?}");
+    assert!(counts[opening_batch - 1] > 8000, "{counts:?}");
+}
+
 #[test]
 fn malformed_file_is_refused_with_its_name_line_and_cause() {
     type WriteDefect = fn(&Fixture);
@@ -384,36 +494,33 @@ fn malformed_file_is_refused_with_its_name_line_and_cause() {
             |it| {
                 it.write_trades_with(
                     "settlement_date",
-                    "0,a,$A,$A,$B,$X,1,1,\n0,b,$A,$A,$B,$X,1,1,2030-01-02",
+                    "0,a,$A,$A,$B,$X,1,1,\n0,b,$A,$A,$B,$X,1,1,2030-02-30",
                 )
             },
-            "trades.csv, line 3: settlement_date \"2030-01-02\" is not supported",
+            "trades.csv, line 3: settlement_date \"2030-02-30\" is not a date",
         ),
         (
-            |it| it.write_trades_with("kind", "0,a,$A,$A,$B,$X,1,1,DVP\n0,b,$A,$A,$B,,,1,payment"),
-            "trades.csv, line 3: kind \"payment\" is not supported",
+            |it| it.write_trades_with("kind", "0,a,$A,$A,$B,$X,1,1,DVP\n0,b,$A,$A,$B,,,1,repo"),
+            "trades.csv, line 3: kind \"repo\" is not dvp, free or payment",
         ),
         (
-            |it| it.write_trades_with("after", "0,a,$A,$A,$B,$X,1,1,0\n0,b,ZZ,$A,$B,$X,1,1,a"),
-            "trades.csv, line 3: after \"a\" is not supported",
+            |it| it.write_file("scenario.toml", "opening_ms = 5\ncutoff_ms = 6"),
+            "scenario.toml, line 2: cutoff_ms must be from 1 to opening_ms",
         ),
         (
             |it| {
                 it.write_trades_with(
                     "Allows Partial",
-                    "0,a,$A,$A,$B,$X,1,1,false\n0,b,$A,$A,$B,$X,1,1,TRUE",
+                    "0,a,$A,$A,$B,$X,1,1,false\n0,b,$A,$A,$B,$X,1,1,half",
                 )
             },
-            "trades.csv, line 3: allows_partial \"TRUE\" is not supported",
+            "trades.csv, line 3: allows_partial \"half\" is not true or false",
         ),
         (
             |it| it.write_trades_with("hold", "0,a,$A,$A,$B,$X,1,1,maybe"),
             "trades.csv, line 2: hold \"maybe\" is not true or false",
         ),
-        (
-            |it| it.write_instructions("0,split,$B,a"),
-            "events.csv, line 2: action \"split\" is not supported",
-        ),
+        (|it| it.write_instructions("0,split,$B,a"), "events.csv, line 2: amount is empty"),
         (
             |it| it.write_instructions("0,hold,$B,"),
             "events.csv, line 2: trade_id \"\" does not have",

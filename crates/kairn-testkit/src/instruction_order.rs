@@ -1,8 +1,8 @@
 //! Keeps a scenario's order among the rows and the instructions that have one trade id.
 //!
 //! Members send concurrently, and a command can overtake a trade. But a cancellation before a row
-//! withdraws its id, and a hold after it may miss a close. So an instruction waits for the answers to
-//! the earlier rows with its id, and a row waits for the earlier instructions.
+//! withdraws its id, and a hold after it may miss a close. So an instruction or a successor waits for
+//! the answers to the earlier rows with its id or its predecessor's, and a row waits for the earlier instructions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,10 @@ use tokio::sync::watch;
 pub struct RowReference {
     pub submitter: MemberId,
     pub counterparty: MemberId,
+    pub trade_id: TradeId,
     pub index: usize,
+    /// Whether it has `after`.
+    pub is_successor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,27 +30,48 @@ pub enum OrderedItem {
 
 #[derive(Default)]
 pub struct InstructionOrder {
-    /// One for each trade id that has an instruction.
+    /// One for each trade id that has an instruction or a successor. A successor is in that of its predecessor.
     pub sequences: Vec<Vec<OrderedItem>>,
 }
 
 impl InstructionOrder {
-    /// `rows` has each member's valid rows. A row with `hold` adds an instruction just before it.
-    pub fn new(instructions: &[ScheduledInstruction], rows: &[Vec<ScheduledTrade>]) -> Self {
-        let iter_rows = || rows.iter().flat_map(|rows| rows.iter().enumerate());
+    /// `rows` are the valid ones in the order of the file, each with its index among its submitter's. A row
+    /// with `hold` adds an instruction just before it.
+    pub fn new<'a>(
+        instructions: &[ScheduledInstruction],
+        rows: impl Iterator<Item = (usize, &'a ScheduledTrade)> + Clone,
+    ) -> Self {
+        let mut first_ids = FxHashMap::<TradeId, TradeId>::default();
+        for (_, trade) in rows.clone() {
+            if let Some(after) = trade.optional_terms.after {
+                let first_id = *first_ids.entry(after).or_insert(after);
+                first_ids.entry(trade.trade_id).or_insert(first_id);
+            } else if trade.is_held {
+                first_ids.entry(trade.trade_id).or_insert(trade.trade_id);
+            }
+        }
         let mut by_id = FxHashMap::<TradeId, Vec<(u64, OrderedItem)>>::default();
         for it in instructions {
-            by_id.entry(it.trade_id).or_default().push((it.time_ms, OrderedItem::Instruction(*it)));
+            let first_id = *first_ids.entry(it.trade_id).or_insert(it.trade_id);
+            by_id.entry(first_id).or_default().push((it.time_ms, OrderedItem::Instruction(*it)));
         }
-        for (_, trade) in iter_rows().filter(|(_, trade)| trade.is_held) {
-            by_id.entry(trade.trade_id).or_default();
-        }
-        for (index, trade) in iter_rows() {
-            let Some(items) = by_id.get_mut(&trade.trade_id) else { continue };
-            let (submitter, counterparty) = (trade.submitter, trade.terms.counterparty);
-            let row = OrderedItem::Row(RowReference { submitter, counterparty, index });
-            let new_items = trade.to_hold().map(OrderedItem::Instruction).into_iter().chain([row]);
-            items.extend(new_items.map(|item| (trade.time_us / 1000, item)));
+        for (index, trade) in rows {
+            let Some(first_id) = first_ids.get(&trade.trade_id) else { continue };
+            let (submitter, counterparty, trade_id) =
+                (trade.submitter, trade.terms.counterparty, trade.trade_id);
+            let is_successor = trade.optional_terms.after.is_some();
+            let row = OrderedItem::Row(RowReference {
+                submitter,
+                counterparty,
+                trade_id,
+                index,
+                is_successor,
+            });
+            let items = trade.to_hold().map(OrderedItem::Instruction).into_iter().chain([row]);
+            by_id
+                .entry(*first_id)
+                .or_default()
+                .extend(items.map(|item| (trade.time_us / 1000, item)));
         }
         let sort_items = |mut items: Vec<(u64, OrderedItem)>| {
             // The sort is stable, so all sequences follow one total order, and no wait is circular.
@@ -60,15 +84,14 @@ impl InstructionOrder {
     pub fn create_gate(&self, member: MemberId) -> RowGate {
         let mut state = GateState::default();
         for sequence in &self.sequences {
-            let mut follows_instruction = false;
+            let mut is_blocked = false;
             for item in sequence {
-                match item {
-                    OrderedItem::Instruction(_) => follows_instruction = true,
-                    OrderedItem::Row(row) if row.submitter == member => {
-                        state.blocked_rows.extend(follows_instruction.then_some(row.index));
-                        state.acks.insert(row.index, None);
-                    }
-                    OrderedItem::Row(_) => {}
+                is_blocked |= !matches!(item, OrderedItem::Row(row) if !row.is_successor);
+                if let OrderedItem::Row(row) = item
+                    && row.submitter == member
+                {
+                    state.blocked_rows.extend(is_blocked.then_some(row.index));
+                    state.acks.insert(row.index, None);
                 }
             }
         }

@@ -63,15 +63,37 @@ impl RunPlan {
     pub fn load_scenario(directory: &Path, is_readmission_enabled: bool) -> Result<Self> {
         let scenario = Scenario::load(directory)?;
         let mut by_submitter = vec![Vec::new(); scenario.members.len()];
-        let mut last_trade_time_ms = None;
+        let (mut last_trade_time_ms, mut file_order) = (None, Vec::new());
         for row in TradeReader::open(directory, &scenario)? {
             let row = row?;
             last_trade_time_ms = Some(row.get_time_us() / 1000);
             if let TradeRecordRow::Valid(trade) = row {
-                by_submitter[trade.submitter.to_index()].push(trade);
+                let rows = &mut by_submitter[trade.submitter.to_index()];
+                file_order.push((trade.submitter, rows.len()));
+                rows.push(trade);
             }
         }
-        let instruction_order = InstructionOrder::new(&scenario.instructions, &by_submitter);
+        let rows = file_order
+            .iter()
+            .map(|(member, index)| (*index, &by_submitter[member.to_index()][*index]));
+        let end_ms = scenario
+            .compute_last_batch(last_trade_time_ms)
+            .0
+            .saturating_mul(scenario.settings.batch_interval_ms);
+        // A cluster follows the real clock, on which only a calendar can open the next date early.
+        let opened_days = u64::from(scenario.settings.opening_ms.is_some()) + 1..=end_ms / DAY_MS;
+        for (_, trade) in rows.clone() {
+            ensure!(
+                trade
+                    .optional_terms
+                    .settlement_days
+                    .is_none_or(|it| !opened_days.contains(&it.into())),
+                "trades.csv: the settlement_date of trade {} opens during the scenario, but a cluster \
+                 opens only the next date, at opening_ms; use kairn replay",
+                trade.trade_id
+            );
+        }
+        let instruction_order = InstructionOrder::new(&scenario.instructions, rows);
         let by_submitter = by_submitter.into_iter().map(Arc::new).collect();
         let trades = TradeSource::Files { directory: directory.to_owned(), by_submitter };
         let parameters = scenario.build_parameters(is_readmission_enabled);

@@ -44,6 +44,10 @@ pub struct Report {
     /// Raft's term at the end. It is 1 if the first leader stayed.
     pub term_count: u64,
     pub cancelled: u64,
+    /// The trades that two children replaced. Children count in every total but `accepted`.
+    pub split: u64,
+    /// The first batch of the second business date, if the run has one.
+    pub opening: Option<BatchRow>,
     /// The trades that settled in the batch that acknowledged them.
     pub settled_in_first_batch: u64,
     /// Only for `market` and `gridlock`.
@@ -214,6 +218,11 @@ impl Report {
             let samples = views.filter(|it| it.final_time_us > 0).map(|it| (it.finality_us, 1));
             row.finality_ms = Percentiles::from_any_samples(samples);
         }
+        let mut days = evidence.reports.iter().map(|report| report.certificate.result.business_day);
+        let first_date = days.clone().next().flatten().map(|day| day.date);
+        let index =
+            days.position(|day| day.is_some_and(|it| it.is_open && Some(it.date) > first_date));
+        self.opening = index.and_then(|index| self.batches.get(index).cloned());
     }
 
     /// Fills in what the members' summaries show. `timings` has one item per batch.
@@ -229,7 +238,12 @@ impl Report {
         let batch_indexes = backlog_batch_count..evidence.reports.len();
         let accepted = evidence.sum_counts(|batch| batch.acknowledged.count);
         let settled = evidence.sum_counts(|batch| batch.bought.count);
-        let cancelled = evidence.sum_counts(|batch| batch.cancelled_count);
+        // Each of two parties has both children.
+        let split = evidence.sum_counts(|batch| batch.children.count) / 4;
+        let last_views = iter_views(evidence.reports.len().saturating_sub(1));
+        let unlisted_count = last_views.map(|view| view.early_child_count).sum::<u64>() / 4;
+        let cancelled = evidence.sum_counts(|batch| batch.cancelled_count) + unlisted_count;
+        let cancelled = cancelled.saturating_sub(split);
 
         let start_us = summaries.iter().filter_map(|summary| summary.first_submission_us).min();
         let last_active_index = batch_indexes
@@ -257,7 +271,8 @@ impl Report {
             accepted,
             settled,
             cancelled,
-            pending: accepted.saturating_sub(settled + cancelled),
+            split,
+            pending: (accepted + split).saturating_sub(settled + cancelled),
             settled_per_second: if duration_us == 0 {
                 0.0
             } else {
@@ -307,6 +322,14 @@ impl fmt::Display for Report {
             ack_ms.map(|ack_ms| writeln!(formatter, "  {name:8}{ack_ms}")).transpose()?;
         }
         writeln!(formatter, "finality  {}", self.finality_ms)?;
+        if let Some(BatchRow { batch_id, trade_count, settled_count, max_finality_ms, .. }) =
+            self.opening
+        {
+            writeln!(
+                formatter,
+                "opening   batch {batch_id} settled {settled_count} of {trade_count} trades, final at every member in {max_finality_ms:.0} ms"
+            )?;
+        }
         if self.schedule_slip_ms > 0 {
             let seconds = self.schedule_slip_ms as f64 / 1000.0;
             writeln!(

@@ -26,7 +26,7 @@ impl SettledShares {
     pub(crate) fn from_reports(plan: &RunPlan, reports: &[BatchReport]) -> Option<Self> {
         let workload = plan.get_workload()?;
         let (total_value, spec) = (workload.sum_load_value()?, workload.get_spec());
-        let total_count = spec.count_trades_through(spec.batch_count);
+        let total_count = spec.count_trades_through(spec.batch_count) + spec.opening_trades;
         let get_close_ms = |report: &BatchReport| report.certificate.result.close_time_ms;
         // A late network skips closes, so a batch's id does not give its time.
         let end_ms = get_close_ms(reports.first()?) + plan.compute_load_duration_ms()

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use kairn_protocol::{
     Capability, Command, CommandFields, Instruction, Principal, RequestVersion, Row, RowGroup,
-    Rules, Signature, SignedCommand, TermsRow, TradeGroup, TradeId, TradeInstruction, TradeNumber,
-    TradeReference, encode,
+    Rules, Signature, SignedCommand, TermsRow, TradeGroup, TradeId, TradeNumber, encode,
 };
 
 use super::set_up::TRADE_DATE;
-use crate::{ScheduledInstruction, ScheduledTrade};
+use crate::{ScheduledInstruction, ScheduledTrade, TradeAction};
 
 pub(super) fn encode_payload(rules: Rules, command: &Command) -> Bytes {
     match rules.has(Capability::TaggedPayloads) {
@@ -41,23 +40,27 @@ pub(super) fn build_row_group(rows: &[Row<TradeId>]) -> Command {
 /// A scenario's conflicting row is only rejected, and a row's hold is an instruction of its own.
 pub(super) fn build_terms_row(trade: &ScheduledTrade) -> Row<TradeId> {
     let row = TermsRow::new(trade.trade_id, trade.terms, RequestVersion(0));
-    Row::Terms(TermsRow { ignores_conflict: true, ..row })
+    let optional_terms = trade.optional_terms.to_optional_terms(TRADE_DATE).map(Box::new);
+    Row::Terms(TermsRow { optional_terms, ignores_conflict: true, ..row })
 }
 
-/// `number` is that of the member's trade with the id, if the ledger has accepted one.
+/// `number` is that of the named trade, if the ledger has accepted one.
 pub(super) fn build_instruction(
     rules: Rules,
     scheduled: &ScheduledInstruction,
     number: Option<TradeNumber>,
 ) -> Command {
-    if !rules.has(Capability::OrderedStreams) {
+    let (TradeAction::Instruct(instruction), false) =
+        (scheduled.action, rules.has(Capability::OrderedStreams))
+    else {
         return scheduled.to_command(TRADE_DATE, number);
-    }
-    let id = TradeReference::Id(TRADE_DATE, scheduled.trade_id);
-    let instruction = match scheduled.instruction {
-        Instruction::Hold => TradeInstruction::Hold,
-        Instruction::Release => TradeInstruction::Release { accepted_terms: None },
-        Instruction::Cancel => TradeInstruction::Cancel,
     };
-    Command::InstructTrades(vec![(number.map_or(id, TradeReference::Number), instruction)])
+    match (instruction, number) {
+        (Instruction::Hold, Some(trade)) => Command::Hold { trade },
+        (Instruction::Release, Some(trade)) => Command::Release { trade },
+        (Instruction::Cancel, Some(trade)) => Command::Cancel { trade },
+        (_, None) => {
+            Command::InstructId { instruction, id: (TRADE_DATE, scheduled.trade_id.compute_key()) }
+        }
+    }
 }

@@ -13,7 +13,8 @@ use kairn_ledger::{
 };
 use kairn_protocol::{
     BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, MemberId, Outcome,
-    Principal, Receipt, RowResult, Rules, SignedCommand, TradeAck, TradeKey, TradeRecord, decode,
+    Principal, Receipt, RowResult, Rules, SignedCommand, TradeAck, TradeKey, TradeNumber,
+    TradeRecord, decode,
 };
 use rayon::prelude::*;
 
@@ -38,7 +39,12 @@ pub(super) struct Executor<'a> {
     records: TradeRecords,
     /// The answers to the rows of the current window, in log order.
     acks: Vec<TradeAck>,
+    /// A split trade counts as pending until a statement lists it, and then as cancelled.
     totals: TradeTotals,
+    /// By submitted trade and part.
+    children: HashMap<(TradeNumber, u16), TradeNumber>,
+    /// For each split, the batch that lists its parent.
+    listing_batches: Vec<BatchId>,
     output: Output,
     /// If present, it is held during each close.
     quiet_lock: Option<&'a Mutex<()>>,
@@ -64,8 +70,19 @@ impl<'a> Executor<'a> {
         let options =
             SettlementOptions { is_parallel: true, skips_trade_events: true, ..Default::default() };
         let ledger = Ledger::new(&genesis, vec![replica_key], options)?;
-        let (records, acks, totals) = Default::default();
-        Ok(Self { scenario, rules, ledger, records, acks, totals, output, quiet_lock })
+        let (records, acks, totals, children, listing_batches) = Default::default();
+        Ok(Self {
+            scenario,
+            rules,
+            ledger,
+            records,
+            acks,
+            totals,
+            children,
+            listing_batches,
+            output,
+            quiet_lock,
+        })
     }
 
     pub(super) fn get_admission(&self) -> &Admission {
@@ -100,7 +117,12 @@ impl<'a> Executor<'a> {
             }
             on_progress(progress);
         }
-        Ok(self.totals)
+        let split_count = self.listing_batches.len() as u64;
+        let listed = self.listing_batches.iter().filter(|it| **it <= progress.last_settled);
+        let (listed_count, TradeTotals { settled, pending, cancelled, .. }) =
+            (listed.count() as u64, self.totals);
+        let pending = pending - (split_count - listed_count);
+        Ok(TradeTotals::new(settled, pending, cancelled - listed_count).add_splits(split_count))
     }
 
     /// The ledger may reject an instruction, such as one for a settled trade, and the run goes on.
@@ -108,17 +130,30 @@ impl<'a> Executor<'a> {
         &mut self,
         instructions: &[PlannedInstruction],
     ) -> Result<(), ReplayError> {
-        let mut slots = HashMap::new();
+        let (mut slots, mut root) = (HashMap::new(), None);
         let commands =
             instructions.iter().map(|PlannedInstruction { scheduled, sequence, slot }| {
                 let (member, key) = (scheduled.member, scheduled.trade_id.compute_key());
                 slots.insert(key, *slot);
-                let number = self.find_member_record(member, key, *slot).map(|it| it.number);
+                root = self.find_member_record(member, key, *slot).map(|it| it.number);
+                let number = match scheduled.part {
+                    Some(part) => root.and_then(|it| self.children.get(&(it, part)).copied()),
+                    None => root,
+                };
                 let command = build_instruction(self.rules, scheduled, number);
                 self.build_command(member, *sequence, &command)
             });
         let entry = self.index_commands(commands.collect(), &slots);
-        self.apply_indexed(entry).map(drop)
+        // A split is alone in its entry.
+        let outcome = self.apply_indexed(entry)?.pop().map(|reply| reply.outcome);
+        if let (Some(Outcome::Applied(Receipt::Splits(results))), Some(root)) = (outcome, root)
+            && let [Ok(split)] = results[..]
+        {
+            self.children.extend(split.children.map(|child| ((root, child.part), child.number)));
+            let children_batch = split.children[0].number.batch_id();
+            self.listing_batches.push(children_batch.max(split.parent.batch_id().next()));
+        }
+        Ok(())
     }
 
     /// Sends a row with its terms if the ledger does not await its match by number.

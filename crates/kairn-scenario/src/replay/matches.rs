@@ -21,8 +21,11 @@ struct FirstSubmission {
 
 impl FirstSubmissions {
     /// Takes every valid row in time order. Returns whether the submitter's node has already
-    /// received the counterparty's row with the same terms.
+    /// received the counterparty's row with the same terms. A row with optional terms is sent whole.
     pub(super) fn record_row(&mut self, row: &ScheduledTrade) -> bool {
+        if !row.optional_terms.is_plain() {
+            return false;
+        }
         let trade = row.terms.to_trade(row.submitter, TradeNumber::default());
         let is_submitted_by_buyer = trade.buyer == row.submitter;
         match self.0.entry(row.trade_id) {
@@ -76,7 +79,7 @@ mod tests {
             amount: 3,
         };
         let (trade_id, submitter) = (TradeId::new(b"T1").unwrap(), MemberId(0));
-        let first = ScheduledTrade { time_us: 0, trade_id, submitter, terms, is_held: false };
+        let first = ScheduledTrade::new(0, trade_id, submitter, terms);
         let late = ScheduledTrade { time_us: DELIVERY_US, ..first.to_counterparty_row() };
         for (second, is_match) in [
             (late, true),

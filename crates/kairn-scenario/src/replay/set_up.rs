@@ -3,7 +3,7 @@
 use kairn_protocol::{
     BatchId, Command, Digest, Genesis, MemberAdmission, Parameters, Principal, ReplicaId,
     ReplicaKey, SecretKey, TradeDate,
-    limits::{MAX_BATCH_TRADES, MAX_GROUP_TRADES},
+    limits::{MAX_BATCH_TRADES, MAX_CALENDAR_DAYS, MAX_GROUP_TRADES},
 };
 use rayon::prelude::*;
 
@@ -61,7 +61,9 @@ pub(super) fn iter_set_up_commands(
     let agreements = scenario
         .iter_member_ids()
         .map(|member| (Principal::Member(member), scenario.build_agreements(member)));
-    (operator_commands.into_iter().chain(scenario.build_listing_commands()))
+    let period = (TRADE_DATE.to_time_ms(), MAX_CALENDAR_DAYS as u16);
+    let calendar = scenario.settings.build_calendar(period, |time_ms| time_ms);
+    (operator_commands.into_iter().chain(calendar).chain(scenario.build_listing_commands()))
         .map(|command| (Principal::Operator, command))
         .chain(agreements)
         .chain(std::iter::once(scenario).flat_map(Scenario::build_opening_deposits))

@@ -89,6 +89,23 @@ impl Collector<'_> {
     }
 }
 
+/// Earlier rules would settle another trade than the row describes.
+#[inline]
+fn check_rules(rules: Rules, row: &ScenarioRow) -> Result<(), InputError> {
+    let (file_name, trade_id) = match row {
+        _ if rules.has(Capability::BusinessDay) => return Ok(()),
+        ScenarioRow::Instruction(it) if it.is_split() || it.part.is_some() => {
+            ("events.csv", it.trade_id)
+        }
+        ScenarioRow::Trade(TradeRecordRow::Valid(it)) if !it.optional_terms.is_plain() => {
+            ("trades.csv", it.trade_id)
+        }
+        _ => return Ok(()),
+    };
+    let cause = format!("trade {trade_id} has optional terms or a split, which rules {rules} lack");
+    Err(InputError::new(file_name, None, cause))
+}
+
 /// Holds `quiet_lock` while `rows` does any work.
 pub(super) fn read_windows(
     mut rows: impl Iterator<Item = Result<ScenarioRow, InputError>>,
@@ -116,7 +133,7 @@ pub(super) fn read_windows(
         (!chunk.is_empty()).then_some(chunk)
     };
     for row in std::iter::from_fn(read_chunk).flatten() {
-        let row = match row {
+        let row = match row.and_then(|row| check_rules(rules, &row).map(|()| row)) {
             Ok(row) => row,
             Err(error) => return send_to_stage(sender, Err(error)),
         };
@@ -128,6 +145,12 @@ pub(super) fn read_windows(
         }
         match row {
             ScenarioRow::Event(event) => collector.events.push(event),
+            // What follows a split may name its children, and what precedes it may cancel it with a predecessor.
+            ScenarioRow::Instruction(it) if it.is_split() => {
+                collector.send_window()?;
+                collector.instructions.push((0, it));
+                collector.send_window()?;
+            }
             ScenarioRow::Instruction(it) => collector.instructions.push((collector.rows.len(), it)),
             ScenarioRow::Trade(row) => {
                 let mut is_match = false;
@@ -154,7 +177,8 @@ pub(super) fn read_windows(
 
 /// Groups the rows by submitter, and keeps the order of the file among all that has one trade id:
 /// each repeat of an id goes into a later round of groups, and an instruction that follows a row
-/// into a later phase. So does a row that follows a match by number.
+/// into a later phase. So does a row that follows a match by number. A row with `after` also keeps its
+/// order among all that has its predecessor's id.
 fn pack_phases(
     rules: Rules,
     rows: &[TradeRecordRow],
@@ -175,7 +199,11 @@ fn pack_phases(
             phases[usize::from(*phase)].instructions.push(*instruction);
         }
         if let Some(TradeRecordRow::Valid(trade)) = rows.get(row_index) {
-            let (phase, round) = positions.entry(trade.trade_id.as_bytes()).or_default();
+            let after = trade.optional_terms.after.as_ref().map(|it| it.as_bytes());
+            let earliest = after.and_then(|id| positions.get(id).copied()).unwrap_or_default();
+            let position = positions.entry(trade.trade_id.as_bytes()).or_default();
+            *position = earliest.max(*position);
+            let (phase, round) = position;
             if *round == MATCH_ROUND {
                 (*phase, *round) = (*phase + 1, 0);
                 phases.resize_with(phases.len().max(usize::from(*phase) + 1), Phase::default);
@@ -184,6 +212,9 @@ fn pack_phases(
                 if match_flags.get(row_index) == Some(&true) { MATCH_ROUND } else { *round + 1 };
             let fields = [*phase, *round, trade.submitter.0, row_index as u16];
             keys.push(fields.into_iter().fold(0, |key, field| key << 16 | u64::from(field)));
+            if let Some(id) = after {
+                positions.insert(id, (fields[0], fields[1]));
+            }
         }
     }
     keys.sort_unstable();

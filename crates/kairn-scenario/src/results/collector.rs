@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
     BatchCounts, BatchId, BatchReport, BatchTimings, Capability, CertifiedStatement, Command,
-    DecodeError, Event, FundingCall, InstructionOutcome, LogIndex, MemberId, Outcome, Principal,
-    Receipt, RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId, TradeInstruction,
-    TradeNumber,
+    DecodeError, Event, FundingCall, LogIndex, MemberId, Outcome, Principal, Receipt,
+    RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId, TradeNumber,
 };
 use rayon::prelude::*;
 
@@ -84,7 +83,10 @@ impl ResultCollector {
             balances: Balances::new(scenario.members.len()),
             carried: CarriedPositions::new(scenario.members.len()),
             waiting: WaitingTrades::new(scenario.members.len()),
-            outcomes: OutcomeWriter::create(output_directory)?,
+            outcomes: OutcomeWriter::create(
+                output_directory,
+                scenario.instructions.iter().any(|it| it.is_split()),
+            )?,
             account_events: AccountEventWriter::create(output_directory, opening_balance_count)?,
             positions_table: create_table("positions.csv", "batch_id,member,asset,net")?,
             transfers_table: create_table(
@@ -132,6 +134,9 @@ impl ResultCollector {
                 let batch = self.partial_batches.entry(call.batch_id).or_default();
                 batch.calls.push((member, FundingCall::clone(call)));
                 batch.freeze_index = log_index;
+            }
+            (Event::ChildInstructed { instruction, outcome, .. }, _) => {
+                self.waiting.record_instruction(log_index, *instruction, *outcome)
             }
             (Event::FundingClosed { batch_id }, None) => {
                 self.partial_batches.entry(*batch_id).or_default().close_index = log_index;
@@ -186,12 +191,13 @@ impl ResultCollector {
             }
             (_, Command::InstructTrades(items), Receipt::InstructionOutcomes(outcomes)) => {
                 for ((_, instruction), outcome) in items.iter().zip(outcomes) {
-                    if let (_, InstructionOutcome::Cancelled(number))
-                    | (TradeInstruction::Hold, InstructionOutcome::Applied(number)) =
-                        (instruction, outcome)
-                    {
-                        self.waiting.record_withdrawal(log_index, *number);
-                    }
+                    self.waiting.record_instruction(log_index, *instruction, *outcome);
+                }
+            }
+            (.., Receipt::Splits(results)) => {
+                for split in results.iter().flatten() {
+                    self.waiting.record_withdrawal(log_index, split.parent);
+                    self.outcomes.record_split(*split);
                 }
             }
             (Principal::Member(member), Command::Withdraw(withdrawal), _) => {
@@ -214,8 +220,10 @@ impl ResultCollector {
             batch.calls.sort_unstable_by_key(|(member, _)| *member);
             let has_waiting_trades =
                 Rules::new(report.certificate.result.rules_version).has(Capability::EligibleTrades);
+            let is_open = report.certificate.result.business_day.is_none_or(|day| day.is_open);
+            self.outcomes.apply_splits(batch_id)?;
             self.waiting.apply_withdrawals(batch.freeze_index);
-            if has_waiting_trades {
+            if has_waiting_trades && is_open {
                 let waiting = self.waiting.iter_trades();
                 (report.counts.edge_count, report.counts.leg_count) =
                     self.outcomes.count_edges_and_legs(batch_id, &batch.calls, waiting)?;
@@ -223,6 +231,9 @@ impl ResultCollector {
             let is_carrying =
                 !has_waiting_trades && batch.calls.iter().any(|(_, call)| call.carried.is_some());
             let positions = batch.calls.into_iter().map(|(member, call)| {
+                if !is_open {
+                    return Ok((member, call.positions));
+                }
                 if has_waiting_trades {
                     return Ok((member, self.waiting.add_to_call(member, call)));
                 }
@@ -258,7 +269,7 @@ impl ResultCollector {
             );
             positions.and(transfers)?;
             outcomes?;
-            if has_waiting_trades {
+            if has_waiting_trades && is_open {
                 self.waiting.apply_statements(
                     (batch_id, batch.close_index),
                     statements,

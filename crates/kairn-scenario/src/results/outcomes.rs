@@ -1,15 +1,16 @@
-//! `outcomes.csv`: follows each accepted trade until it settles, is cancelled, or the run ends.
+//! `outcomes.csv`: follows each accepted trade until it settles, is cancelled or split, or the run ends.
 
 use std::{collections::BTreeMap, path::Path};
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    BatchId, FundingCall, MemberId, Row, RowGroup, RowResult, RowResults, Statement, Trade,
-    TradeId, TradeNumber,
+    AssetId, BatchId, FundingCall, MemberId, Row, RowGroup, RowResult, RowResults, Statement,
+    Trade, TradeId, TradeNumber, TradeSplit, TradeStatus,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{CollectError, OutputError, TableWriter, carried::CarriedPositions};
+use crate::scenario::format_trade_id;
 
 /// The keys of `report.json` that a replay writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub struct TradeTotals {
     pub pending: u64,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub cancelled: u64,
+    /// The trades that two children replaced. Children count in every total but `accepted`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub split: u64,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -27,11 +31,31 @@ fn is_zero(count: &u64) -> bool {
 
 impl TradeTotals {
     pub fn new(settled: u64, pending: u64, cancelled: u64) -> Self {
-        Self { accepted: settled + pending + cancelled, settled, pending, cancelled }
+        Self { accepted: settled + pending + cancelled, settled, pending, cancelled, split: 0 }
+    }
+
+    pub fn add_splits(self, split: u64) -> Self {
+        Self { accepted: self.accepted - split, split, ..self }
     }
 }
 
+/// What a split adds to the row of its parent or of a child.
+#[derive(Clone, Copy, Default)]
+struct Lineage {
+    /// For a child: its part, and that of its parent unless that is the submitted trade.
+    parts: Option<(u16, Option<u16>)>,
+    /// The batch that accepted the trade's children.
+    split_batch: Option<BatchId>,
+}
+
 pub(super) struct OutcomeWriter {
+    /// Whether the file has the columns of children.
+    has_splits: bool,
+    /// The splits that are not applied yet, by the number of their first child.
+    new_splits: BTreeMap<TradeNumber, TradeSplit>,
+    lineages: HashMap<TradeNumber, Lineage>,
+    split_count: u64,
+    pending_count: u64,
     table: TableWriter,
     /// The new trades of each incomplete batch, by their index in the batch.
     new_trades: BTreeMap<BatchId, Vec<Option<(Trade, TradeId)>>>,
@@ -51,9 +75,17 @@ fn sort_numbers(numbers: impl Iterator<Item = TradeNumber>) -> Vec<TradeNumber> 
 }
 
 impl OutcomeWriter {
-    pub(super) fn create(output_directory: &Path) -> Result<Self, OutputError> {
-        let header = "trade_id,status,batch_id";
+    pub(super) fn create(output_directory: &Path, has_splits: bool) -> Result<Self, OutputError> {
+        let header = match has_splits {
+            true => "trade_id,status,batch_id,parent_id,quantity,amount",
+            false => "trade_id,status,batch_id",
+        };
         Ok(Self {
+            has_splits,
+            new_splits: BTreeMap::new(),
+            lineages: HashMap::new(),
+            split_count: 0,
+            pending_count: 0,
             table: TableWriter::create(output_directory, "outcomes.csv", header)?,
             new_trades: BTreeMap::new(),
             spare_buffer: Vec::new(),
@@ -89,6 +121,34 @@ impl OutcomeWriter {
         trade_ids[index] = Some((trade, trade_id));
     }
 
+    /// The parent's row may be in another stream, and arrive later.
+    pub(super) fn record_split(&mut self, split: TradeSplit) {
+        self.new_splits.insert(split.children[0].number, split);
+    }
+
+    /// Adds the children that `batch_id` accepted. All rows through that batch must have been recorded.
+    pub(super) fn apply_splits(&mut self, batch_id: BatchId) -> Result<(), CollectError> {
+        while let Some(entry) =
+            self.new_splits.first_entry().filter(|it| it.key().batch_id() <= batch_id)
+        {
+            let TradeSplit { parent, children } = entry.remove();
+            let find_new = || {
+                *self.new_trades.get(&parent.batch_id())?.get(parent.index_in_batch() as usize)?
+            };
+            let found = self.rolled_trades.get(&parent).copied().or_else(find_new);
+            let (trade, trade_id) = found.ok_or(CollectError::UnknownTrade(parent))?;
+            let lineage = self.lineages.entry(parent).or_default();
+            lineage.split_batch = Some(children[0].number.batch_id());
+            let parent_part = lineage.parts.map(|(part, _)| part);
+            for child in children {
+                let lineage = Lineage { parts: Some((child.part, parent_part)), split_batch: None };
+                self.lineages.insert(child.number, lineage);
+                self.record_trade(child.to_trade(&trade), trade_id);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn find_rolled_trade(&self, number: TradeNumber) -> Result<Trade, CollectError> {
         self.rolled_trades
             .get(&number)
@@ -117,7 +177,8 @@ impl OutcomeWriter {
             legs.insert(((buyer.min(seller), buyer.max(seller)), instrument));
         }
         let edges: HashSet<_> = legs.iter().map(|(edge, _)| edge).collect();
-        Ok((edges.len() as u64, legs.len() as u64))
+        let leg_count = legs.iter().filter(|(_, asset)| *asset != AssetId::CASH).count();
+        Ok((edges.len() as u64, leg_count as u64))
     }
 
     /// Writes the trades that settled or were cancelled in `batch_id`, given the statements of all members.
@@ -138,11 +199,10 @@ impl OutcomeWriter {
                 let (trade, trade_id) =
                     self.rolled_trades.remove(&number).ok_or(CollectError::UnknownTrade(number))?;
                 if cancelled.binary_search(&number).is_ok() {
-                    self.cancelled_count += 1;
-                    self.write_outcome(trade_id, "cancelled", batch_id)?;
+                    self.write_outcome(&trade, &trade_id, TradeStatus::Cancelled(batch_id))?;
                     continue;
                 }
-                self.write_settled(trade_id, batch_id)?;
+                self.write_outcome(&trade, &trade_id, TradeStatus::Settled(batch_id))?;
                 if let Some(carried) = &mut carried {
                     carried.add_sides(&trade, -1);
                 }
@@ -153,7 +213,7 @@ impl OutcomeWriter {
             if rolled.next_if_eq(&trade.number).is_some() {
                 self.rolled_trades.insert(trade.number, (trade, trade_id));
             } else {
-                self.write_settled(trade_id, batch_id)?;
+                self.write_outcome(&trade, &trade_id, TradeStatus::Settled(batch_id))?;
             }
         }
         new_trades.clear();
@@ -163,34 +223,49 @@ impl OutcomeWriter {
 
     /// Writes the pending trades.
     pub(super) fn finish(mut self) -> Result<TradeTotals, OutputError> {
-        let mut pending: Vec<_> = self.rolled_trades.into_values().collect();
-        pending.extend(self.new_trades.into_values().flatten().flatten());
+        let mut pending: Vec<_> = std::mem::take(&mut self.rolled_trades).into_values().collect();
+        pending.extend(std::mem::take(&mut self.new_trades).into_values().flatten().flatten());
         pending.sort_unstable_by_key(|(trade, _)| trade.number);
-        for (_, trade_id) in &pending {
-            self.table
-                .push_text(trade_id.as_bytes())
-                .push_name("pending")
-                .push_name("")
-                .end_row()?;
+        for (trade, trade_id) in &pending {
+            self.write_outcome(trade, trade_id, TradeStatus::Pending)?;
         }
         self.table.finish()?;
-        Ok(TradeTotals::new(self.settled_count, pending.len() as u64, self.cancelled_count))
-    }
-
-    #[inline]
-    fn write_settled(&mut self, trade_id: TradeId, batch_id: BatchId) -> Result<(), OutputError> {
-        self.settled_count += 1;
-        self.write_outcome(trade_id, "settled", batch_id)
+        let totals = TradeTotals::new(self.settled_count, self.pending_count, self.cancelled_count);
+        Ok(totals.add_splits(self.split_count))
     }
 
     #[inline]
     fn write_outcome(
         &mut self,
-        trade_id: TradeId,
-        status: &str,
-        batch_id: BatchId,
+        trade: &Trade,
+        trade_id: &TradeId,
+        status: TradeStatus,
     ) -> Result<(), OutputError> {
-        self.table.push_text(trade_id.as_bytes()).push_name(status);
-        self.table.push_integer(batch_id.0).end_row()
+        let lineage = self.has_splits.then(|| self.lineages.remove(&trade.number)).flatten();
+        let Lineage { parts, split_batch } = lineage.unwrap_or_default();
+        let (name, batch_id, count) = match status {
+            _ if split_batch.is_some() => ("split", split_batch, &mut self.split_count),
+            TradeStatus::Settled(it) => ("settled", Some(it), &mut self.settled_count),
+            TradeStatus::Cancelled(it) => ("cancelled", Some(it), &mut self.cancelled_count),
+            TradeStatus::Pending => ("pending", None, &mut self.pending_count),
+        };
+        *count += 1;
+        let row = match parts {
+            Some((part, _)) => {
+                self.table.push_text(format_trade_id(trade_id, Some(part)).as_bytes())
+            }
+            None => self.table.push_text(trade_id.as_bytes()),
+        };
+        match batch_id {
+            Some(batch_id) => row.push_name(name).push_integer(batch_id.0),
+            None => row.push_name(name).push_name(""),
+        };
+        if let Some((_, parent_part)) = parts {
+            row.push_text(format_trade_id(trade_id, parent_part).as_bytes());
+            row.push_integer(trade.quantity).push_integer(trade.amount);
+        } else if self.has_splits {
+            row.push_name("").push_name("").push_name("");
+        }
+        row.end_row()
     }
 }

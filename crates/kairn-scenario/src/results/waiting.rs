@@ -2,7 +2,8 @@
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, FundingCall, LogIndex, MemberId, Position, Statement, Trade, TradeNumber,
+    BatchId, FundingCall, InstructionOutcome, LogIndex, MemberId, Position, Statement, Trade,
+    TradeInstruction, TradeNumber,
 };
 
 use super::{CollectError, carried::CarriedPositions};
@@ -11,7 +12,7 @@ pub(super) struct WaitingTrades {
     trades: HashMap<TradeNumber, Trade>,
     /// The nets of `trades`.
     positions: CarriedPositions,
-    /// The holds and complete cancellations that no written batch has applied. No call lists them.
+    /// The holds, splits and complete cancellations that no written batch has applied. No call lists them.
     withdrawals: Vec<(LogIndex, TradeNumber)>,
 }
 
@@ -24,6 +25,19 @@ impl WaitingTrades {
     /// The trade need not be waiting. After a release, a call has it in its own positions.
     pub(super) fn record_withdrawal(&mut self, log_index: LogIndex, number: TradeNumber) {
         self.withdrawals.push((log_index, number));
+    }
+
+    pub(super) fn record_instruction(
+        &mut self,
+        log_index: LogIndex,
+        instruction: TradeInstruction,
+        outcome: InstructionOutcome,
+    ) {
+        if let (_, InstructionOutcome::Cancelled(number))
+        | (TradeInstruction::Hold, InstructionOutcome::Applied(number)) = (instruction, outcome)
+        {
+            self.record_withdrawal(log_index, number);
+        }
     }
 
     /// Removes the trades that were withdrawn before `log_index`.

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use kairn_protocol::{AssetId, MemberId, Trade, TradeDate, TradeId};
+use kairn_protocol::{AssetId, MemberId, OptionalTerms, Trade, TradeDate, TradeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -33,6 +33,17 @@ impl Add for SetDigest {
 #[inline]
 pub fn hash_trade_id(trade_date: TradeDate, trade_id: &TradeId) -> u64 {
     xxh3_64(trade_id.as_bytes()).wrapping_add(trade_date.0.into())
+}
+
+/// Returns 0 for a plain trade.
+#[inline]
+pub fn hash_optional_terms(terms: Option<&OptionalTerms>) -> u64 {
+    let Some(OptionalTerms { settlement_date, kind, after, allows_partial }) = terms else {
+        return 0;
+    };
+    let date = settlement_date.map_or(0, |date| u64::from(date.0) + 1);
+    let after = after.as_ref().map_or(0, |(date, trade_id)| hash_trade_id(*date, trade_id));
+    after.wrapping_mul(3).wrapping_add(date << 3 | (*kind as u64) << 1 | u64::from(*allows_partial))
 }
 
 /// Hashes everything that both parties know of a trade.

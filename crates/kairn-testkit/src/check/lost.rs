@@ -87,7 +87,7 @@ impl LostMembers {
         // The member has no books and no answers with which to compare its stream.
         let batches = history.summaries.into_iter().take(last_batch.to_index());
         let batches = Vec::from_iter(batches.map(|it| BatchSummary {
-            pending: it.acknowledged + it.received,
+            pending: it.acknowledged + it.received + it.children,
             finalised: Default::default(),
             duplicates: it.received,
             ..it

@@ -154,7 +154,8 @@ impl Evidence {
 fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
     for (batch_id, batch) in (1..).zip(&summary.batches) {
         verdict.subject = format!("member {}, batch {batch_id}", summary.member);
-        let is_once = batch.acknowledged + batch.received == batch.finalised + batch.pending;
+        let is_once =
+            batch.acknowledged + batch.received + batch.children == batch.finalised + batch.pending;
         check!(verdict, ExactlyOnce, is_once, "a trade was lost, changed or settled twice");
     }
     verdict.subject = format!("member {}", summary.member);

@@ -111,7 +111,10 @@ impl<'a> Checker<'a> {
             _ => None,
         });
         let reports = reports.take(batch_count.unwrap_or(0)).collect();
-        let trades = index_builder.build_index(verdict);
+        let count_split_numbers = |batch_id| {
+            histories.iter().filter_map(|history| history.split_number_counts.get(&batch_id)).sum()
+        };
+        let trades = index_builder.build_index(count_split_numbers, verdict);
         Ok(Self {
             genesis,
             network_events,

@@ -28,14 +28,23 @@ impl HighWaterMarks {
 }
 
 /// Returns whether `view` is a state of `accepted` within `batches`, which runs from the last batch
-/// that had settled when the read began to the last one in the record.
-fn is_trade_current(accepted: &AcceptedTrade, view: &TradeView, batches: (u64, u64)) -> bool {
+/// that had settled when the read began to the last one in the record. A split trade is pending for as long
+/// as one of its `family` is.
+fn is_trade_current(
+    (accepted, family): (&AcceptedTrade, Option<&(usize, BatchId)>),
+    view: &TradeView,
+    batches: (u64, u64),
+) -> bool {
     let ends_after = |status, batch| match status {
         TradeStatus::Pending => true,
         TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) => batch_id.0 > batch,
     };
     let is_current = match (view.status, accepted.get_final_status()) {
-        (TradeStatus::Pending, last) => ends_after(last, batches.0),
+        (TradeStatus::Pending, last) => {
+            ends_after(last, batches.0)
+                || family
+                    .is_some_and(|(pending_count, last)| *pending_count > 0 || last.0 > batches.0)
+        }
         (status, TradeStatus::Pending) => ends_after(status, batches.1),
         (status, last) => status == last,
     };
@@ -91,7 +100,11 @@ impl Checker<'_> {
                     let mut trades = self.trades.find_trades(*trade_date, trade_id);
                     let batches = (min_settled, self.reports.len() as u64);
                     let is_current = match view {
-                        Some(view) => trades.any(|trade| is_trade_current(trade, view, batches)),
+                        Some(view) => trades.any(|trade| {
+                            let family =
+                                self.histories[trade.buyer.to_index()].families.get(&trade.number);
+                            is_trade_current((trade, family), view, batches)
+                        }),
                         None => trades.all(|trade| trade.get_acknowledged_us() >= start_us),
                     };
                     check!(verdict, LinearizableReads, is_current, "stale or wrong: {view:?}");

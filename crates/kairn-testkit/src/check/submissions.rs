@@ -30,11 +30,12 @@ impl Checker<'_> {
         }
         let today = TradeDate::from_time_ms(self.genesis.time_ms);
         let is_expired = trade_date.0 + self.genesis.parameters.retention_days < today.0;
-        for (row, (trade_id, terms)) in trades.iter().enumerate() {
+        for (row, (trade_id, terms, optional_hash)) in trades.iter().enumerate() {
             // Two trades with one id conflict only if they share a party.
             let related = self.trades.find_trades(trade_date, trade_id);
             let mut related = related.filter(|trade| trade.has_party([member, terms.counterparty]));
-            let same = related.clone().find(|trade| trade.has_terms(member, *terms));
+            let same =
+                related.clone().find(|trade| trade.has_terms(member, *terms, *optional_hash));
             if same.is_none() {
                 let received = related
                     .clone()
@@ -58,7 +59,11 @@ impl Checker<'_> {
                             related.next().is_some() && same.is_none()
                         }
                         DateOutsideWindow => is_expired,
-                        MemberSuspended | NoAgreement | AgreementLimitExceeded | Withdrawn => {
+                        MemberSuspended
+                        | NoAgreement
+                        | AgreementLimitExceeded
+                        | Withdrawn
+                        | UnknownPredecessor => {
                             let rejections = &self.histories[member.to_index()].rejections;
                             let logged = rejections.get(&hash_trade_id(trade_date, trade_id));
                             logged.is_some_and(|logged| logged.contains(&rejection))

@@ -10,7 +10,7 @@ use crate::{
     record::compute_checksum,
 };
 
-pub const SUMMARY_FORMAT_VERSION: u32 = 4;
+pub const SUMMARY_FORMAT_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberSummary {
@@ -43,6 +43,10 @@ pub struct BatchSummary {
     pub acknowledged: SetDigest,
     /// The counterparties' submissions with this batch's id.
     pub received: SetDigest,
+    /// The trades with this batch's id that splits created.
+    pub children: SetDigest,
+    /// Those of `children` whose parent has this batch's id too, so that only the next statement ends it.
+    pub early_child_count: u64,
     /// The member's submissions that got `Duplicate` with this batch's id, hashed as `received` is.
     pub duplicates: SetDigest,
     /// The trades with this batch's id that any statement settled.
@@ -55,7 +59,7 @@ pub struct BatchSummary {
     /// The numbers of the trades that rolled or were cancelled in this batch.
     pub unsettled_purchases: SetDigest,
     pub unsettled_sales: SetDigest,
-    /// The purchases that were cancelled in this batch.
+    /// The purchases that this batch's statement lists as cancelled, which includes split ones.
     pub cancelled_count: u64,
     /// The number of `bought` that had never rolled.
     pub first_attempt_count: u64,
@@ -128,6 +132,11 @@ impl BatchSummary {
         let digest =
             if is_buyer { &mut self.unsettled_purchases } else { &mut self.unsettled_sales };
         digest.insert(xxh3_64_with_seed(&trade.number.0.to_le_bytes(), is_cancelled.into()));
+    }
+
+    pub(crate) fn add_child(&mut self, hash: u64, has_parent_of_batch: bool) {
+        self.children.insert(hash);
+        self.early_child_count += u64::from(has_parent_of_batch);
     }
 
     /// Hashes everything that [`Self::add_outcome`] has added.

@@ -41,7 +41,7 @@ impl AcceptedTrade {
     pub fn new(
         trade_date: TradeDate,
         trade_id: &TradeId,
-        trade: &Trade,
+        (trade, optional_hash): (&Trade, u64),
         submitter: MemberId,
     ) -> Self {
         Self {
@@ -49,7 +49,7 @@ impl AcceptedTrade {
             number: trade.number,
             buyer: trade.buyer,
             seller: trade.seller,
-            terms_hash: hash_trade(0, trade, trade.buyer),
+            terms_hash: hash_trade(optional_hash, trade, trade.buyer),
             is_buyer_submitter: submitter == trade.buyer,
             final_batch: 0,
             is_cancelled: false,
@@ -60,8 +60,9 @@ impl AcceptedTrade {
     }
 
     /// Returns whether this is the trade that `terms` describe for `party`.
-    pub fn has_terms(&self, party: MemberId, terms: TradeTerms) -> bool {
-        self.terms_hash == hash_trade(0, &terms.to_trade(party, self.number), self.buyer)
+    pub fn has_terms(&self, party: MemberId, terms: TradeTerms, optional_hash: u64) -> bool {
+        self.terms_hash
+            == hash_trade(optional_hash, &terms.to_trade(party, self.number), self.buyer)
     }
 
     pub fn get_submitter(&self) -> MemberId {
@@ -125,8 +126,12 @@ impl TradeIndexBuilder {
     }
 
     /// Checks that the ids of each party are unique, and that each batch numbers its trades from 0
-    /// without a gap.
-    pub fn build_index(self, verdict: &mut Verdict) -> TradeIndex {
+    /// without a gap. `count_split_numbers` returns the numbers that a batch gave to splits instead.
+    pub fn build_index(
+        self,
+        count_split_numbers: impl Fn(BatchId) -> usize,
+        verdict: &mut Verdict,
+    ) -> TradeIndex {
         let mut shards: Vec<_> = self.shards.into_iter().map(Mutex::into_inner).collect();
         verdict.merge_all(shards.par_iter_mut().map(|shard| {
             let mut verdict = Verdict::default();
@@ -149,8 +154,9 @@ impl TradeIndexBuilder {
         numbers.extend(shards.iter().flatten().map(|trade| trade.number));
         numbers.par_sort_unstable();
         for batch in numbers.chunk_by(|left, right| left.batch_id() == right.batch_id()) {
-            let is_consecutive =
-                batch.iter().map(|number| number.index_in_batch()).eq(0..batch.len() as u32);
+            let number_count = batch.len() + count_split_numbers(batch[0].batch_id());
+            let is_consecutive = batch.is_sorted_by(|left, right| left < right)
+                && (batch[batch.len() - 1].index_in_batch() as usize) < number_count;
             check!(
                 verdict,
                 ExactlyOnce,

@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
-use kairn_member::NewTrade;
 use kairn_protocol::*;
 use kairn_scenario::ScheduledTrade;
 
-use super::{AckTimeline, IntervalLatencies, LatencyTimeline};
-use crate::check::{BatchSummary, get_batch, hash_trade, hash_trade_id};
+use super::{AckTimeline, IntervalLatencies, LatencyTimeline, SubmittedTrade};
+use crate::check::{BatchSummary, get_batch, hash_trade};
 
 /// A set of trade numbers. A group's numbers are consecutive and take one range.
 #[derive(Default)]
@@ -82,7 +81,7 @@ impl Answers {
 pub struct AckRecord {
     member: MemberId,
     pub answers: Answers,
-    pub last_trade: Option<(TradeNumber, NewTrade)>,
+    pub last_trade: Option<(TradeNumber, SubmittedTrade)>,
     acks: Option<Vec<TradeAck>>,
     pub first_submission_us: Option<u64>,
     latencies_us: Histogram<u64>,
@@ -136,7 +135,7 @@ impl AckRecord {
 
     pub fn record_acks(
         &mut self,
-        trades: impl Iterator<Item = NewTrade>,
+        trades: impl Iterator<Item = SubmittedTrade>,
         acks: &[TradeAck],
         is_resubmission: bool,
     ) {
@@ -147,7 +146,7 @@ impl AckRecord {
                 answers.conflicting_ids.extend(is_conflict.then_some(trade.trade_id));
                 continue;
             };
-            let id_hash = hash_trade_id(trade.trade_date, &trade.trade_id);
+            let id_hash = trade.hash_id();
             let hash = |submitter| {
                 hash_trade(id_hash, &trade.terms.to_trade(self.member, number), submitter)
             };
@@ -203,7 +202,7 @@ impl AckRecord {
 fn resubmitted_row_is_accepted_only_if_its_own_first_transmission_was() {
     let (side, counterparty, instrument) = (Side::Buy, MemberId(1), AssetId(1));
     let terms = TradeTerms { side, counterparty, instrument, quantity: 1, amount: 1 };
-    let trade = NewTrade { trade_date: TradeDate(0), trade_id: TradeId::new(b"T").unwrap(), terms };
+    let trade = SubmittedTrade::new(TradeDate(0), TradeId::new(b"T").unwrap(), terms);
     let [answered, unanswered, foreign] = [0, 1, 2].map(|it| TradeNumber::new(BatchId::FIRST, it));
     let (mut own_numbers, mut batches) = (NumberRanges::default(), Vec::new());
     [unanswered, answered].into_iter().for_each(|number| own_numbers.insert(number));

@@ -3,10 +3,10 @@
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use kairn_client::Client;
-use kairn_member::NewTrade;
 use kairn_protocol::*;
 use parking_lot::Mutex;
 
+use super::SubmittedTrade;
 use crate::{clock::sleep_ms, driver::Endpoint};
 
 const DEFERRAL_RETRY_INTERVAL_MS: u64 = 100;
@@ -100,8 +100,8 @@ impl DirectSigner {
         }
     }
 
-    /// `trades` have one date. It sends a deferred row again until that has a final result.
-    pub async fn submit_trades(&self, trades: &[NewTrade]) -> Result<Vec<TradeAck>> {
+    /// `trades` are plain, and have one date. It sends a deferred row again until that has a final result.
+    pub async fn submit_trades(&self, trades: &[SubmittedTrade]) -> Result<Vec<TradeAck>> {
         let mut acks = vec![None; trades.len()];
         loop {
             let indexes = Vec::from_iter((0..acks.len()).filter(|index| acks[*index].is_none()));

@@ -45,6 +45,8 @@ struct RequestRow<'a> {
     isin: &'a str,
     quantity: U64,
     amount: U64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settlement_date: Option<&'a str>,
 }
 
 #[derive(Deserialize)]
@@ -80,6 +82,8 @@ pub(super) struct HttpSubmitter {
     token: String,
     plan: Arc<RunPlan>,
     trade_date: String,
+    /// The only optional term of a generated trade is this settlement date.
+    next_date: String,
     _server: ApiServer,
 }
 
@@ -99,6 +103,7 @@ impl HttpSubmitter {
             token: load_secret(&config.token_file)?,
             plan,
             trade_date: trade_date.to_string(),
+            next_date: TradeDate(trade_date.0 + 1).to_string(),
             _server: server,
         })
     }
@@ -137,19 +142,23 @@ impl HttpSubmitter {
     fn encode_request(&self, trades: &[ScheduledTrade]) -> serde_json::Result<Vec<u8>> {
         let scenario = &self.plan.scenario;
         let get_bic = |member: MemberId| scenario.members[member.to_index()].bic.as_str();
-        let rows = trades.iter().map(|ScheduledTrade { trade_id, submitter, terms, .. }| {
-            let [own, other] = [*submitter, terms.counterparty].map(get_bic);
-            let (buyer, seller) = if terms.side == Side::Buy { (own, other) } else { (other, own) };
-            RequestRow {
-                trade_id: trade_id.as_str(),
-                trade_date: &self.trade_date,
-                buyer,
-                seller,
-                isin: &scenario.isins[terms.instrument.to_index() - 1],
-                quantity: U64(terms.quantity),
-                amount: U64(terms.amount),
-            }
-        });
+        let rows = trades.iter().map(
+            |ScheduledTrade { trade_id, submitter, terms, optional_terms, .. }| {
+                let [own, other] = [*submitter, terms.counterparty].map(get_bic);
+                let (buyer, seller) =
+                    if terms.side == Side::Buy { (own, other) } else { (other, own) };
+                RequestRow {
+                    trade_id: trade_id.as_str(),
+                    trade_date: &self.trade_date,
+                    buyer,
+                    seller,
+                    isin: &scenario.isins[terms.instrument.to_index() - 1],
+                    quantity: U64(terms.quantity),
+                    amount: U64(terms.amount),
+                    settlement_date: optional_terms.settlement_days.map(|_| &*self.next_date),
+                }
+            },
+        );
         serde_json::to_vec(&Request { trades: rows.collect() })
     }
 }

@@ -12,14 +12,20 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join_all, stream::FuturesOrdered};
-use kairn_member::{MemberError, MemberNode, NewTrade};
+use kairn_member::{MemberError, MemberNode};
 use kairn_protocol::TradeAck;
 use kairn_scenario::ScheduledTrade;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Member, http::HttpSubmitter, instructions::FollowedTrade};
-use crate::{Exchange, FollowUp, PlannedSubmission, clock::RunClock, plan::SubmissionIterator};
+use super::{
+    Member, SubmittedTrade, http::HttpSubmitter, instructions::FollowedTrade,
+    submitted_trade::submit_to_node,
+};
+use crate::{
+    Exchange, FollowUp, PlannedSubmission, check::hash_optional_terms, clock::RunClock,
+    plan::SubmissionIterator,
+};
 
 /// Each unanswered HTTP request needs a connection, and the driver stays below 512.
 const MAX_HTTP_REQUESTS: usize = 500;
@@ -74,18 +80,23 @@ impl Member {
     }
 
     #[inline]
-    pub fn to_new_trade(&self, trade: &ScheduledTrade) -> NewTrade {
-        NewTrade { trade_date: self.get_trade_date(), trade_id: trade.trade_id, terms: trade.terms }
+    pub fn to_submitted_trade(&self, trade: &ScheduledTrade) -> SubmittedTrade {
+        let trade_date = self.get_trade_date();
+        let optional_terms = trade.optional_terms.to_optional_terms(trade_date);
+        SubmittedTrade {
+            optional_terms,
+            ..SubmittedTrade::new(trade_date, trade.trade_id, trade.terms)
+        }
     }
 
     /// Submits trades outside the plan. Only [`Self::resubmit_trades`] adds them to the summary.
-    pub async fn submit_trades(&self, trades: &[NewTrade]) -> Result<Vec<TradeAck>> {
+    pub async fn submit_trades(&self, trades: &[SubmittedTrade]) -> Result<Vec<TradeAck>> {
         let start_us = self.recorder.get_time_us();
         let acks = match &self.direct_signer {
             _ if trades.is_empty() => Vec::new(),
             None => {
                 let submit = async |node: MemberNode| {
-                    Ok(node.submit_trades(trades.to_vec()).await?.wait_for_acks().await?)
+                    Ok(submit_to_node(&node, trades.iter().copied()).await?.wait_for_acks().await?)
                 };
                 self.call_node(submit).await?
             }
@@ -107,7 +118,7 @@ impl Member {
 
     /// Submits trades that may have been accepted before, and adds each accepted one to the summary
     /// exactly once.
-    pub async fn resubmit_trades(&self, trades: &[NewTrade]) -> Result<()> {
+    pub async fn resubmit_trades(&self, trades: &[SubmittedTrade]) -> Result<()> {
         for trades in trades.chunks(MAX_SUBMISSION_TRADES) {
             let acks = self.submit_trades(trades).await?;
             self.ack_record.lock().record_acks(trades.iter().copied(), &acks, true);
@@ -119,16 +130,18 @@ impl Member {
     fn record_trades(
         &self,
         start_us: u64,
-        trades: impl Iterator<Item = NewTrade>,
+        trades: impl Iterator<Item = SubmittedTrade>,
         acks: Vec<TradeAck>,
     ) {
         let mut trades = trades.peekable();
-        let Some(&NewTrade { trade_date, .. }) =
+        let Some(&SubmittedTrade { trade_date, .. }) =
             trades.peek().filter(|_| self.recorder.is_enabled())
         else {
             return;
         };
-        let trades = trades.map(|trade| (trade.trade_id, trade.terms)).collect();
+        let trades = trades
+            .map(|it| (it.trade_id, it.terms, hash_optional_terms(it.optional_terms.as_ref())))
+            .collect();
         let (member, replica, is_repeat, answer) = (self.id, None, false, Ok(acks));
         let exchange = Exchange::Trades { member, replica, is_repeat, trade_date, trades, answer };
         self.recorder.record_exchange(start_us, exchange);
@@ -185,8 +198,8 @@ impl OpenLoop<'_> {
                         answer.map_err(|error| MemberError::Api(format!("{error:#}"))).left_future()
                     }
                     None => {
-                        let trades = trades.iter().map(|it| self.member.to_new_trade(it)).collect();
-                        let acks = node.submit_trades(trades).await?.wait_for_acks();
+                        let trades = trades.iter().map(|it| self.member.to_submitted_trade(it));
+                        let acks = submit_to_node(&node, trades).await?.wait_for_acks();
                         acks.map_ok(|acks| (acks, false)).err_into().right_future()
                     }
                 };
@@ -279,7 +292,7 @@ impl OpenLoop<'_> {
                 let _ = self.followed_trades.send(trade);
             }
         }
-        let new_trades = trades.iter().map(|trade| self.member.to_new_trade(trade));
+        let new_trades = trades.iter().map(|trade| self.member.to_submitted_trade(trade));
         let mut record = self.member.ack_record.lock();
         let [start, end] = [self.measured_period_us.start, self.measured_period_us.end]
             .map(|time_us| trades.partition_point(|trade| trade.time_us < time_us));

@@ -4,10 +4,9 @@ use std::{convert::Infallible, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
-use kairn_member::NewTrade;
 use kairn_protocol::{TradeAck, TradeNumber, limits::MAX_GROUP_TRADES};
 
-use super::Member;
+use super::{Member, SubmittedTrade};
 
 /// Shorter than the time for which a node collects a group.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -31,7 +30,7 @@ impl Member {
         }
     }
 
-    async fn submit_matches(&self, received: Vec<(TradeNumber, NewTrade)>) -> Result<()> {
+    async fn submit_matches(&self, received: Vec<(TradeNumber, SubmittedTrade)>) -> Result<()> {
         let (numbers, trades): (Vec<_>, Vec<_>) = received.into_iter().unzip();
         for (number, ack) in numbers.into_iter().zip(self.submit_trades(&trades).await?) {
             let (member, is_same) = (self.id, ack == TradeAck::Duplicate(number));

@@ -8,6 +8,7 @@ mod instructions;
 mod load;
 mod matching;
 mod stream_record;
+mod submitted_trade;
 mod timeline;
 mod timings;
 mod waiting_net;
@@ -32,6 +33,7 @@ use kairn_platform::Threading;
 use kairn_protocol::*;
 use parking_lot::Mutex;
 use stream_record::{StreamObserver, StreamRecord};
+pub use submitted_trade::SubmittedTrade;
 pub use timeline::{AckTimeline, LatencyTimeline};
 pub use timings::{IntervalLatencies, MemberTimings};
 use tokio::sync::watch;
@@ -53,7 +55,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 const STREAM_LAG_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The received trades that the back office has yet to submit itself.
-type UnmatchedTrades = Mutex<Vec<(TradeNumber, kairn_member::NewTrade)>>;
+type UnmatchedTrades = Mutex<Vec<(TradeNumber, SubmittedTrade)>>;
 
 /// A node from its start to its crash. Every user drops its clone when `crash` is cancelled, which
 /// ends the node's tasks.

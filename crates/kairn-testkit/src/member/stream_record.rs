@@ -7,15 +7,14 @@ use kairn_platform::LowPriority;
 use kairn_protocol::*;
 use parking_lot::Mutex;
 
-use super::{Member, UnmatchedTrades, ack_record::NumberRanges, waiting_net::WaitingNet};
+use super::{
+    Member, SubmittedTrade, UnmatchedTrades, ack_record::NumberRanges, waiting_net::WaitingNet,
+};
 use crate::{
-    check::{
-        AssetDigest, BatchSummary, CalledTrades, OutcomeFold, get_batch, hash_trade, hash_trade_id,
-    },
+    check::{AssetDigest, BatchSummary, CalledTrades, OutcomeFold, get_batch, hash_trade},
     clock::RunClock,
     record::{Exchange, Recorder, compute_checksum, hash_command},
     run::EventSender,
-    workload::to_new_trade,
 };
 
 /// Hashing a statement's trades takes longer than verifying it. On the members' threads it would
@@ -54,7 +53,7 @@ pub(super) struct StreamRecord {
 
 fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
     let submitter = if booked.is_own_submission { member } else { booked.terms.counterparty };
-    let id_hash = hash_trade_id(booked.trade_date, &booked.trade_id);
+    let id_hash = SubmittedTrade::from_booked(booked).hash_id();
     hash_trade(id_hash, &booked.terms.to_trade(member, booked.number), submitter)
 }
 
@@ -171,7 +170,7 @@ impl Observer for StreamObserver {
             let batch = get_batch(&mut record.batches, trade.number.batch_id());
             batch.received.insert(hash_booked_trade(trade, self.member));
             if let Some(trades) = &self.unmatched_trades {
-                trades.lock().push((trade.number, to_new_trade(trade)));
+                trades.lock().push((trade.number, SubmittedTrade::from_booked(trade)));
             }
         });
     }
@@ -194,6 +193,26 @@ impl Observer for StreamObserver {
             amounts.iter().for_each(|it| record.movements.add_amount(it.asset, it.amount.into()));
             record.forward_event(log_index, || Event::Deposited(amounts.to_vec()));
         });
+    }
+
+    fn on_trade_split(
+        &self,
+        log_index: LogIndex,
+        parent: &BookedTrade,
+        children: &[BookedTrade; 2],
+    ) {
+        self.record_once(log_index, |record| {
+            for child in children {
+                let (batch_id, hash) =
+                    (child.number.batch_id(), hash_booked_trade(child, self.member));
+                get_batch(&mut record.batches, batch_id)
+                    .add_child(hash, parent.number.batch_id() == batch_id);
+            }
+        });
+    }
+
+    fn on_derived_instruction(&self, log_index: LogIndex, event: &Event) {
+        self.record_once(log_index, |record| record.forward_event(log_index, || event.clone()));
     }
 
     fn on_funding_called(&self, log_index: LogIndex, call: &FundingCall) {

@@ -203,7 +203,7 @@ fn check_files(
             samples.extend(
                 trades
                     .first()
-                    .map(|&(trade_id, _)| (member, Query::Trade { trade_date, trade_id })),
+                    .map(|&(trade_id, ..)| (member, Query::Trade { trade_date, trade_id })),
             );
             false
         });

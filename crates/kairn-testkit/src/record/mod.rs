@@ -37,7 +37,8 @@ pub enum Exchange {
         /// Whether the same signed bytes had been sent before.
         is_repeat: bool,
         trade_date: TradeDate,
-        trades: Vec<(TradeId, TradeTerms)>,
+        /// Each with the hash of its optional terms, which is 0 for a plain trade.
+        trades: Vec<(TradeId, TradeTerms, u64)>,
         answer: Result<Vec<TradeAck>, String>,
     },
     /// Another command of `member`, or else of an issuer or the operator.

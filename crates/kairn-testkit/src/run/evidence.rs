@@ -107,7 +107,8 @@ pub async fn check_run(
         let result = audit_history(monitor, batch_count).await?;
         check_audit(&result.clone().map(|it| it.0), &evidence.reports, &mut verdict);
         let counts = result.ok().map(|(summary, accepted)| (accepted, summary.settled));
-        let expected = (report.accepted, report.settled + report.cancelled);
+        let ended_count = report.settled + evidence.sum_counts(|batch| batch.cancelled_count);
+        let expected = (report.accepted + 2 * report.split, ended_count);
         check!(
             verdict,
             Audit,

@@ -15,6 +15,8 @@ use crate::{Exchange, RunPlan, clock::RunClock, driver::*, record::Recorder};
 
 /// The number of deposit commands, of up to 16,384 balances each, that one issuer has in flight.
 const DEPOSIT_PIPELINE_DEPTH: usize = 8;
+/// Longer than any run.
+const CALENDAR_DAY_COUNT: u16 = 10;
 
 /// The contents of `admissions.toml`: the public keys that the operator admits.
 #[derive(Serialize, Deserialize)]
@@ -133,9 +135,14 @@ impl Authorities {
         remaining.map(execute).buffered(depth).try_collect().await
     }
 
-    /// Sets the schedule so that the run's time 0 is `start_delay` from now.
+    /// Sets the calendar and the schedule so that the run's time 0 is `start_delay` from now.
     pub async fn start_schedule(&self, plan: &RunPlan, start_delay: Duration) -> Result<RunClock> {
         let start_time_ms = self.recorder.get_time_us() / 1000 + start_delay.as_millis() as u64;
+        let scale_time_ms = |time_ms| plan.scale_time_us(time_ms * 1000).div_ceil(1000);
+        let period = (start_time_ms, CALENDAR_DAY_COUNT);
+        if let Some(calendar) = plan.scenario.settings.build_calendar(period, scale_time_ms) {
+            self.execute_command(calendar).await?;
+        }
         let first_close_ms = start_time_ms + plan.compute_first_close_ms();
         self.execute_command(Command::SetSchedule { first_close_ms }).await?;
         Ok(self.recorder.clock.with_start_time(start_time_ms))

@@ -8,13 +8,13 @@ use std::{
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use kairn_member::{BookedTrade, MemberNode, NewTrade};
+use kairn_member::{BookedTrade, MemberNode};
 use kairn_protocol::*;
 
 use super::{Workload, drain::AMPLE_AMOUNT, profile::FundingStyle};
 use crate::{
     clock::RunClock,
-    member::{Member, MemberGroup},
+    member::{Member, MemberGroup, SubmittedTrade},
     random::Random,
     run::Authorities,
 };
@@ -38,16 +38,12 @@ pub struct Actions<'a> {
 /// What the drain repeats or undoes.
 #[derive(Clone, Default)]
 pub(super) struct Sent {
-    pub trades: Vec<(MemberId, NewTrade)>,
+    pub trades: Vec<(MemberId, SubmittedTrade)>,
     /// These and the instructions each have their idempotency key.
     pub commands: Vec<(MemberId, Command, String)>,
     pub instructions: Vec<(MemberId, (TradeDate, TradeId), Instruction, String)>,
     pub deposits: Vec<Command>,
     pub suspended_members: BTreeSet<MemberId>,
-}
-
-pub fn to_new_trade(booked: &BookedTrade) -> NewTrade {
-    NewTrade { trade_date: booked.trade_date, trade_id: booked.trade_id, terms: booked.terms }
 }
 
 impl<'a> Actions<'a> {
@@ -82,7 +78,12 @@ impl<'a> Actions<'a> {
             None => Ok(()),
         };
         let actions = self.random.run_randomly(duration, max_gap, play_action);
-        futures::try_join!(actions, self.probe_replicas(duration)).map(drop)
+        let play_dated_action = async || match self.random.try_choose(&traders) {
+            Some(member) => self.play_dated_action(member).await,
+            None => Ok(()),
+        };
+        let dated_actions = self.random.run_randomly(duration, 6 * max_gap, play_dated_action);
+        futures::try_join!(actions, dated_actions, self.probe_replicas(duration)).map(drop)
     }
 
     /// Plays one action of `member`. This is the list of the workload's commands.
@@ -94,7 +95,7 @@ impl<'a> Actions<'a> {
         let command = match (random.draw_from(0..100), self.authorities) {
             (0..16, _) => {
                 let trades = (0..random.draw_from(1..=8)).map(|_| self.generate_trade(member));
-                return self.submit_trades(member, &Vec::from_iter(trades)).await;
+                return self.submit_trades(member, &Vec::from_iter(trades)).await.map(drop);
             }
             (16..32, _) => return self.repeat_trade(member).await,
             (32..40, _) => return self.answer_trade(member).await,
@@ -143,7 +144,7 @@ impl<'a> Actions<'a> {
             }
             _ => Command::Authorise(vec![AssetAmount { asset, amount }]),
         };
-        self.execute_command(member, command).await
+        self.execute_command(member, command).await.map(drop)
     }
 
     fn get_batch_interval(&self) -> Duration {
@@ -160,26 +161,34 @@ impl<'a> Actions<'a> {
         format!("M{}-{}", member.id, self.last_serial.get())
     }
 
-    fn generate_trade(&self, member: &Member) -> NewTrade {
+    pub(super) fn generate_trade(&self, member: &Member) -> SubmittedTrade {
         // The oldest date is outside the retention window.
         let age_days =
             if self.random.draw_bool(0.2) { self.random.choose_item([1, 1, 30]) } else { 0 };
-        NewTrade {
-            trade_date: TradeDate(member.get_trade_date().0 - age_days),
-            trade_id: TradeId::new(self.generate_name(member).as_bytes()).expect("it is printable"),
-            terms: self.workload.market.draw_terms(member.id, &mut *self.random.lock()),
-        }
+        SubmittedTrade::new(
+            TradeDate(member.get_trade_date().0 - age_days),
+            TradeId::new(self.generate_name(member).as_bytes()).expect("it is printable"),
+            self.workload.market.draw_terms(member.id, &mut *self.random.lock()),
+        )
     }
 
-    async fn submit_trades(&self, member: &Member, trades: &[NewTrade]) -> Result<()> {
+    pub(super) async fn submit_trades(
+        &self,
+        member: &Member,
+        trades: &[SubmittedTrade],
+    ) -> Result<Vec<TradeAck>> {
         self.sent.borrow_mut().trades.extend(trades.iter().map(|trade| (member.id, *trade)));
-        member.submit_trades(trades).await.map(drop)
+        member.submit_trades(trades).await
     }
 
-    pub(super) async fn execute_command(&self, member: &Member, command: Command) -> Result<()> {
+    pub(super) async fn execute_command(
+        &self,
+        member: &Member,
+        command: Command,
+    ) -> Result<Outcome> {
         let key = self.generate_name(member);
         self.sent.borrow_mut().commands.push((member.id, command.clone(), key.clone()));
-        member.execute_command(&command, &key).await.map(drop)
+        member.execute_command(&command, &key).await
     }
 
     pub(super) async fn send_instruction(
@@ -225,22 +234,31 @@ impl<'a> Actions<'a> {
         let Some(sender) = self.group.find_member(sender).filter(|_| !is_probe) else {
             return Ok(());
         };
-        let mut terms = self.generate_trade(sender).terms;
+        let terms = self.generate_trade(sender).terms;
+        let mut repeat = SubmittedTrade::new(trade.trade_date, trade.trade_id, terms);
         if parties.contains(&sender.id) {
-            terms = trade.terms.to_trade(submitter, TradeNumber(0)).to_terms(sender.id);
-            terms.amount += u64::from(random.draw_bool(0.3));
+            repeat.terms = trade.terms.to_trade(submitter, TradeNumber(0)).to_terms(sender.id);
+            repeat.optional_terms = trade.optional_terms;
+            self.perturb_terms(&mut repeat.terms);
         }
-        self.submit_trades(sender, &[NewTrade { terms, ..trade }]).await
+        self.submit_trades(sender, &[repeat]).await.map(drop)
     }
 
-    /// Submits the member's own record of a pending trade, which matches it or conflicts with it.
+    /// Sometimes changes the amount, or the quantity of a free delivery.
+    fn perturb_terms(&self, terms: &mut TradeTerms) {
+        let size = if terms.amount == 0 { &mut terms.quantity } else { &mut terms.amount };
+        *size += u64::from(self.random.draw_bool(0.3));
+    }
+
+    /// Submits the member's own record of a pending trade, which matches it or conflicts with it. The
+    /// terms of a child conflict with those of the submitted trade.
     async fn answer_trade(&self, member: &Member) -> Result<()> {
         let Some(booked) = choose_pending(member, self.random.draw_seed()).await? else {
             return Ok(());
         };
-        let mut trade = to_new_trade(&booked);
-        trade.terms.amount += u64::from(self.random.draw_bool(0.3));
-        self.submit_trades(member, &[trade]).await
+        let mut trade = SubmittedTrade::from_booked(&booked);
+        self.perturb_terms(&mut trade.terms);
+        self.submit_trades(member, &[trade]).await.map(drop)
     }
 
     /// Holds, releases or cancels one of the member's pending trades.
@@ -286,7 +304,9 @@ impl<'a> Actions<'a> {
         });
         let reserved = self.random.try_choose(holdings.filter(|holding| holding.reserved > 0));
         let Some(Holding { asset, balance: amount, .. }) = reserved else { return Ok(()) };
-        self.execute_command(member, Command::Withdraw(AssetAmount { asset, amount })).await
+        self.execute_command(member, Command::Withdraw(AssetAmount { asset, amount }))
+            .await
+            .map(drop)
     }
 }
 

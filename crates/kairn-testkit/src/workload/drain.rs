@@ -11,9 +11,14 @@ use kairn_protocol::*;
 
 use super::{
     Actions, Workload,
-    actions::{MAX_COMMAND_INSTRUMENTS, Sent, to_new_trade},
+    actions::{MAX_COMMAND_INSTRUMENTS, Sent},
 };
-use crate::{RunPlan, clock::sleep_ms, member::Member, run::Authorities};
+use crate::{
+    RunPlan,
+    clock::sleep_ms,
+    member::{Member, SubmittedTrade},
+    run::Authorities,
+};
 
 /// An amount or quantity that no run exhausts.
 pub(super) const AMPLE_AMOUNT: u64 = 1 << 48;
@@ -116,7 +121,7 @@ impl Actions<'_> {
             try_join_all(instructions.map(|it| member.instruct_trade(it.1, it.2, &it.3))).await?;
             let generated = self.group.plan.iter_trades(member.id).take_while(|_| is_restored);
             let others = sent.trades.iter().filter(|it| it.0 == member.id).map(|it| it.1);
-            let trades = generated.map(|trade| member.to_new_trade(&trade)).chain(others);
+            let trades = generated.map(|trade| member.to_submitted_trade(&trade)).chain(others);
             member.resubmit_trades(&Vec::from_iter(trades)).await?;
             self.grant_ample_caps(member, true).await
         }))
@@ -127,7 +132,10 @@ impl Actions<'_> {
                 .suspended_members
                 .iter()
                 .map(|&member| Command::SetSuspended { member, is_suspended: false });
-            for command in deposits.chain(reinstatements) {
+            // Wrong clocks of a majority may have stopped the calendar.
+            let time_ms = self.group.members[0].recorder.get_time_us() / 1000;
+            for command in deposits.chain(reinstatements).chain([Command::ConfirmTime { time_ms }])
+            {
                 authorities.execute_command(command).await?;
             }
             self.workload.refill_balances(&self.group.plan, &sent, authorities).await?;
@@ -162,6 +170,9 @@ impl Actions<'_> {
             sent.instructions.iter().filter(|it| (it.0, it.2) == (member.id, Instruction::Hold));
         let mut held_ids =
             BTreeSet::from_iter(holds.map(|(_, (_, trade_id), ..)| trade_id.compute_key()));
+        let held_rows =
+            sent.trades.iter().filter(|(sender, row)| *sender == member.id && row.is_held);
+        held_ids.extend(held_rows.map(|(_, row)| row.trade_id.compute_key()));
         let conflicting_ids = member.ack_record.lock().answers.conflicting_ids.clone();
         held_ids.extend(conflicting_ids.iter().map(TradeId::compute_key));
         let read_pending = async |node: MemberNode| {
@@ -174,9 +185,10 @@ impl Actions<'_> {
                     let trade = &pending.trade;
                     pending_count += 1;
                     if !trade.is_own_submission
+                        && trade.link.is_none()
                         && (pending.is_unmatched || received.len() < MAX_REPEATED_TRADES)
                     {
-                        received.push(to_new_trade(trade));
+                        received.push(SubmittedTrade::from_booked(trade));
                     }
                     if held_ids.contains(&trade.trade_id.compute_key()) {
                         held.push((trade.trade_date, trade.trade_id));

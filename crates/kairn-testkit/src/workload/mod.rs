@@ -3,11 +3,12 @@
 //! A submitter's trades in a batch are a function of `(seed, submitter, batch)`, so each member
 //! generates only its own, as it needs them. Opening balances are ample and independent of the
 //! run's length. Shortages come from what members authorise: see [`Workload::decide_funding`].
-//! The mixed workload adds low balances (`profile`), every other command (`actions`), and trades
+//! The mixed workload adds low balances (`profile`), every other command (`actions`, `business_day`), and trades
 //! sent to single replicas (`probe`). In `market` and `gridlock`, both parties can derive a trade
 //! (`pairs`, `submissions`), and balances are short until the issuers' deposits arrive (`shortages`).
 
 mod actions;
+mod business_day;
 mod drain;
 mod events;
 mod funding;
@@ -25,7 +26,7 @@ mod trades;
 
 use std::sync::Arc;
 
-pub use actions::{Actions, to_new_trade};
+pub use actions::Actions;
 pub use events::WorkloadEvent;
 pub use issuers::play_deposits;
 use kairn_protocol::{limits::MAX_AMOUNT, *};
@@ -77,7 +78,7 @@ impl Workload {
 
     /// Returns whether both parties submit each trade from their own records, under matched agreements.
     pub fn is_two_sided(&self) -> bool {
-        self.spec.kind == WorkloadKind::Market
+        self.spec.is_market()
     }
 
     /// Returns whether the issuers send deposits after the opening balances.
@@ -89,24 +90,25 @@ impl Workload {
     /// [`Self::build_scenario`] do.
     pub fn has_plain_funding(&self) -> bool {
         use WorkloadKind::*;
-        matches!(self.spec.kind, Peak | Ordinary | Market | Gridlock)
+        matches!(self.spec.kind, Peak | Ordinary | Market | Gridlock | Opening)
     }
 
     /// Returns the number of trades of all submitters in the whole run.
     pub fn count_trades(&self) -> u64 {
         self.spec.count_trades_through(self.spec.batch_count)
             + self.spec.count_flood_through(self.spec.batch_count)
-            + self.spec.backlog_trades
+            + self.spec.count_early_trades()
     }
 
-    /// Returns the cash amounts of the load's trades, if [`Self::has_deposits`]. It generates each trade.
+    /// Returns the cash amounts of the load's and the dated trades, if [`Self::has_deposits`]. It generates each trade.
     pub fn sum_load_value(&self) -> Option<u128> {
         let sum_batch = |batch| -> u128 {
             let batch = &self.build_pair_batch(batch);
             let seeds = self.iter_members().flat_map(|first| self.iter_seeds(batch, first));
             seeds.map(|seed| u128::from(self.derive_terms(&seed).0.amount)).sum()
         };
-        let batches = self.spec.get_load_batches().into_par_iter();
+        let batches =
+            self.spec.iter_dated_batches().into_par_iter().chain(self.spec.get_load_batches());
         self.spec.has_pair_trades().then(|| batches.map(sum_batch).sum())
     }
 
@@ -163,10 +165,13 @@ impl Workload {
     pub fn build_scenario(&self) -> Scenario {
         let build_member =
             |index| ScenarioMember { bic: build_bic(index), batch_cash_limit: Some(MAX_AMOUNT) };
+        let (cutoff_ms, opening_ms) = self.find_day_change_ms().unzip();
         let mut scenario = Scenario {
             settings: Settings {
                 batch_interval_ms: self.spec.batch_interval_ms,
                 drain_batches: self.count_drain_batches(),
+                cutoff_ms,
+                opening_ms,
                 ..Settings::default()
             },
             members: (0..self.spec.member_count).map(build_member).collect(),
@@ -202,7 +207,7 @@ impl Workload {
         match self.spec.kind {
             WorkloadKind::DealerDefault => MAX_DEFAULT_DRAIN_BATCHES,
             WorkloadKind::Mixed => MAX_MIXED_DRAIN_BATCHES,
-            WorkloadKind::Market | WorkloadKind::Gridlock => MAX_DEPOSIT_DRAIN_BATCHES,
+            _ if self.has_deposits() => MAX_DEPOSIT_DRAIN_BATCHES,
             _ => Settings::default().drain_batches,
         }
     }
@@ -242,4 +247,5 @@ enum Purpose {
     ShortGroup,
     Cure,
     LateCash,
+    Calendar,
 }

@@ -188,15 +188,19 @@ impl Workload {
             terms.counterparty = seed.first;
             terms.side = if terms.side == Side::Buy { Side::Sell } else { Side::Buy };
         }
-        let is_random = self.spec.has_random_ids
-            || self.spec.kind == WorkloadKind::Market && rng.next_u64() & 1 == 0;
+        let is_random =
+            self.spec.has_random_ids || self.spec.is_market() && rng.next_u64() & 1 == 0;
         let trade_id = draw_trade_id(seed.first, is_random, &mut rng);
-        ScheduledTrade { time_us, trade_id, submitter: party, terms, is_held: false }
+        let mut trade = ScheduledTrade::new(time_us, trade_id, party, terms);
+        if self.spec.opening_trades > 0 && self.spec.is_backlog_batch(seed.batch.into()) {
+            trade.optional_terms.settlement_days = Some(1);
+        }
+        trade
     }
 
     #[inline]
     fn get_bias(&self, member: MemberId, batch: u64) -> i64 {
-        if self.spec.kind == WorkloadKind::Market {
+        if self.spec.is_market() {
             return if self.is_late_buyer(member) { LATE_BUYER_BIAS } else { 0 };
         }
         let hash = hash_words(self.spec.seed, Purpose::Bias, [member.0.into(), 0, 0]);
@@ -210,7 +214,9 @@ impl Workload {
         if self.spec.kind == WorkloadKind::Gridlock {
             return [0, 33, 66].contains(&(cycle_index % 100)).then_some(Cure::Fast);
         }
-        if self.spec.is_backlog_batch(batch) || cycle_index.is_multiple_of(UNCURED_PERIOD) {
+        if self.spec.backlog_trades > 0 && self.spec.is_backlog_batch(batch)
+            || cycle_index.is_multiple_of(UNCURED_PERIOD)
+        {
             return Some(Cure::Never);
         }
         let is_slow = matches!(cycle_index / SHORT_PERIOD % 10, 1 | 4 | 7);
@@ -221,7 +227,7 @@ impl Workload {
     #[inline]
     pub(super) fn find_hold(&self, seed: &TradeSeed) -> Option<Hold> {
         let is_held = matches!(seed.cycle_index, RELEASED_INDEX | CANCELLED_INDEX)
-            && self.spec.kind == WorkloadKind::Market
+            && self.spec.is_market()
             && !self.spec.is_backlog_batch(seed.batch.into());
         is_held.then(|| {
             let bits = hash_words(self.spec.seed, Purpose::Hold, [seed.hash, 0, 0]);
@@ -260,7 +266,10 @@ impl Workload {
 
     /// Returns the number of trades, with the backlog, whose sellers never get the securities.
     pub fn count_uncured_trades(&self) -> u64 {
-        self.spec.backlog_trades + self.count_in_load(UNCURED_PERIOD.into(), 0)
+        let dated = self.spec.iter_dated_batches().map(|batch| self.build_pair_batch(batch));
+        let dated_count: u64 =
+            dated.map(|batch| batch.count_periodic(UNCURED_PERIOD.into(), 0)).sum();
+        self.spec.backlog_trades + dated_count + self.count_in_load(UNCURED_PERIOD.into(), 0)
     }
 
     /// Returns the number of trades that their parties ask to cancel.

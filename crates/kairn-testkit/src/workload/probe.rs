@@ -5,7 +5,6 @@ use std::{cell::RefCell, time::Duration};
 use anyhow::Result;
 use futures::{StreamExt, future::try_join_all, stream};
 use kairn_api::{create_settlement_client, proto::SubmitRequest};
-use kairn_member::NewTrade;
 use kairn_protocol::*;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -14,14 +13,14 @@ use tonic::Status;
 use super::{Actions, DEALER};
 use crate::{
     Exchange,
-    member::{Member, build_row_group, list_acks},
+    member::{Member, SubmittedTrade, build_row_group, list_acks},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns a small purchase from the dealer, whose id is unique to `serial`.
-fn build_probe_trade(member: &Member, serial: u64) -> NewTrade {
+fn build_probe_trade(member: &Member, serial: u64) -> SubmittedTrade {
     let terms = TradeTerms {
         side: Side::Buy,
         counterparty: DEALER,
@@ -30,10 +29,10 @@ fn build_probe_trade(member: &Member, serial: u64) -> NewTrade {
         amount: 100,
     };
     let trade_id = TradeId::new(format!("PROBE{serial}").as_bytes()).expect("it is printable");
-    NewTrade { trade_date: member.get_trade_date(), trade_id, terms }
+    SubmittedTrade::new(member.get_trade_date(), trade_id, terms)
 }
 
-fn build_probe_group(trade: NewTrade) -> Command {
+fn build_probe_group(trade: SubmittedTrade) -> Command {
     build_row_group(trade.trade_date, [(trade.trade_id, trade.terms)].into_iter())
 }
 
@@ -71,7 +70,7 @@ pub async fn submit_probe(
 async fn probe_replica(
     prober: &Member,
     replica: &ReplicaInfo,
-    (trade, signed): &(NewTrade, SignedCommand),
+    (trade, signed): &(SubmittedTrade, SignedCommand),
     is_repeat: bool,
 ) {
     let start_us = prober.recorder.get_time_us();
@@ -82,7 +81,7 @@ async fn probe_replica(
     };
     let answer = acks.and_then(Option::from_iter).ok_or_else(|| format!("{result:?}"));
     let (member, replica) = (prober.id, Some(replica.id));
-    let (trade_date, trades) = (trade.trade_date, vec![(trade.trade_id, trade.terms)]);
+    let (trade_date, trades) = (trade.trade_date, vec![(trade.trade_id, trade.terms, 0)]);
     let exchange = Exchange::Trades { member, replica, is_repeat, trade_date, trades, answer };
     prober.recorder.record_exchange(start_us, exchange);
 }

@@ -2,21 +2,22 @@
 //!
 //! Events whose order can change an outcome form one sequence, in which each waits for the one
 //! before it. Sequences run concurrently, so a thousand members' events at one time take about as
-//! long as one member's. Holds, releases and cancellations have one sequence for each trade id.
+//! long as one member's. Holds, releases, cancellations and splits have one sequence for each trade id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use kairn_client::Client;
 use kairn_protocol::{
-    AssetId, BatchId, Deposit, Instruction, MemberId, Principal, limits::MAX_AMOUNT,
+    AssetId, BatchId, Deposit, Instruction, MemberId, Outcome, Principal, Receipt, TradeAck,
+    TradeId, TradeNumber, limits::MAX_AMOUNT,
 };
-use kairn_scenario::{Action, Scenario, build_deposit_commands};
+use kairn_scenario::{Action, Scenario, ScheduledInstruction, TradeAction, build_deposit_commands};
 
 use crate::{
-    instruction_order::OrderedItem,
-    member::MemberGroup,
+    instruction_order::{OrderedItem, RowReference},
+    member::{Member, MemberGroup},
     run::{Authorities, fetch_current_status},
 };
 
@@ -85,33 +86,63 @@ fn take_plain_deposits(
     by_time
 }
 
-/// Sends the instructions of one trade id, and lets each of its rows go when its turn has come.
+/// Sends the instructions of one sequence, and lets each of its rows go when its turn has come.
 async fn play_instructions(group: &MemberGroup, sequence: &[OrderedItem]) -> Result<()> {
     let get_member = |id: MemberId| &group.members[id.to_index()];
+    let (mut unanswered_rows, mut numbers) = (Vec::<&RowReference>::new(), KnownNumbers::new());
     for (index, item) in sequence.iter().enumerate() {
+        if !matches!(item, OrderedItem::Row(row) if !row.is_successor) {
+            for row in unanswered_rows.drain(..) {
+                let ack = get_member(row.submitter).row_gate.wait_for_ack(row.index).await;
+                if let TradeAck::Accepted(number) | TradeAck::Duplicate(number) = ack {
+                    let parties = [row.submitter, row.counterparty];
+                    numbers.extend(parties.map(|party| ((party, row.trade_id, None), number)));
+                }
+            }
+        }
         let instruction = match item {
             OrderedItem::Instruction(instruction) => instruction,
             OrderedItem::Row(row) => {
                 get_member(row.submitter).row_gate.unblock_row(row.index);
+                unanswered_rows.push(row);
                 continue;
             }
         };
         let time_us = group.plan.scale_time_us(instruction.time_ms * 1000);
-        let is_early = index == 0 && instruction.instruction == Instruction::Hold;
+        let is_early = index == 0 && instruction.action == TradeAction::Instruct(Instruction::Hold);
         let lead_us = if is_early { HOLD_LEAD_US } else { 0 };
         group.get_clock().sleep_until(time_us.saturating_sub(lead_us)).await;
-        for earlier in &sequence[..index] {
-            if let OrderedItem::Row(row) = earlier {
-                get_member(row.submitter).row_gate.wait_for_ack(row.index).await;
-            }
-        }
         let (member, trade_id) = (get_member(instruction.member), instruction.trade_id);
-        // A rejection, such as for a settled trade, is an outcome of the scenario.
         let key = format!("instruction-{index}-{:x}", trade_id.compute_key().0);
-        let result = member
-            .instruct_trade((member.get_trade_date(), trade_id), instruction.instruction, &key)
-            .await;
+        let result = send_instruction(member, instruction, &key, &mut numbers).await;
         result.with_context(|| format!("cannot play an instruction for trade {trade_id}"))?;
+    }
+    Ok(())
+}
+
+/// By party, id and part.
+type KnownNumbers = HashMap<(MemberId, TradeId, Option<u16>), TradeNumber>;
+
+/// A rejection, such as for a settled trade, is an outcome of the scenario.
+async fn send_instruction(
+    member: &Member,
+    scheduled: &ScheduledInstruction,
+    key: &str,
+    numbers: &mut KnownNumbers,
+) -> Result<()> {
+    let (trade_date, trade_id) = (member.get_trade_date(), scheduled.trade_id);
+    if let (TradeAction::Instruct(instruction), None) = (scheduled.action, scheduled.part) {
+        return member.instruct_trade((trade_date, trade_id), instruction, key).await.map(drop);
+    }
+    let number = numbers.get(&(member.id, trade_id, scheduled.part)).copied();
+    let outcome = member.execute_command(&scheduled.to_command(trade_date, number), key).await?;
+    if let Outcome::Applied(Receipt::Splits(results)) = outcome
+        && let [Ok(split)] = results[..]
+    {
+        let parents = numbers.iter().filter(|(_, number)| **number == split.parent);
+        for party in Vec::from_iter(parents.map(|((party, ..), _)| *party)) {
+            numbers.extend(split.children.map(|it| ((party, trade_id, Some(it.part)), it.number)));
+        }
     }
     Ok(())
 }

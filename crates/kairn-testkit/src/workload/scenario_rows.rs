@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
-use kairn_protocol::{AgreementMode, AssetAmount, Deposit};
+use kairn_protocol::{AgreementMode, AssetAmount, Deposit, TradeDate};
 use kairn_scenario::{
     Action, Scenario, ScenarioEvent, ScenarioRow, ScheduledInstruction, ScheduledTrade,
     TradeRecordRow,
 };
 
 use super::{Workload, WorkloadEvent};
+
+/// Of a scenario with settlement dates. Any date gives the same results.
+const TRADE_DATE: TradeDate = TradeDate(20_829);
 
 impl Workload {
     /// Returns the opening state, and an iterator that generates every row as it is needed. It fails
@@ -20,13 +23,14 @@ impl Workload {
         ensure!(
             self.has_plain_funding(),
             "this workload decides each funding call by itself, which a scenario cannot describe: \
-             use peak, ordinary, market or gridlock"
+             use peak, ordinary, market, gridlock or opening"
         );
         let repeats_trades = self.spec.is_matched && !self.is_two_sided();
         let mut scenario = self.build_scenario();
         if repeats_trades || self.is_two_sided() {
             scenario.settings.agreements = AgreementMode::Matched;
         }
+        scenario.settings.trade_date = scenario.settings.opening_ms.map(|_| TRADE_DATE);
         let mut events = self.generate_events().peekable();
         // The trades of one millisecond, which wait here until its other rows are out.
         let (mut trades, mut time_ms) = (VecDeque::new(), 0);
@@ -51,7 +55,7 @@ impl Workload {
                         return Some(ScenarioRow::Event(ScenarioEvent { time_ms, member, action }));
                     }
                     WorkloadEvent::Instruction { member, trade_id, instruction, .. } => {
-                        let row = ScheduledInstruction { time_ms, member, trade_id, instruction };
+                        let row = ScheduledInstruction::new(time_ms, member, trade_id, instruction);
                         return Some(ScenarioRow::Instruction(row));
                     }
                 }

@@ -49,7 +49,7 @@ impl Workload {
     /// Returns whether `member` is a net buyer that opens without cash.
     #[inline]
     pub fn is_late_buyer(&self, member: MemberId) -> bool {
-        self.spec.kind == WorkloadKind::Market && member.0 % 10 == 3
+        self.spec.is_market() && member.0 % 10 == 3
     }
 
     #[inline]
@@ -165,7 +165,11 @@ impl Workload {
             drain_batch: last_batch + 1,
             by_time: BTreeMap::new(),
             cash_needs: vec![0; self.spec.member_count],
+            opening_cash_needs: Vec::new(),
         };
+        self.spec.iter_dated_batches().for_each(|batch| schedule.add_trades(batch));
+        schedule.opening_cash_needs =
+            std::mem::replace(&mut schedule.cash_needs, vec![0; self.spec.member_count]);
         batches.flat_map(move |batch| schedule.take_batch(batch))
     }
 }
@@ -176,6 +180,8 @@ struct DepositSchedule {
     by_time: BTreeMap<u64, Vec<Deposit>>,
     /// Each late buyer's purchases, less its sales and its scheduled deposits.
     cash_needs: Vec<i128>,
+    /// What the dated trades add to those at the opening.
+    opening_cash_needs: Vec<i128>,
 }
 
 impl DepositSchedule {
@@ -192,6 +198,10 @@ impl DepositSchedule {
             }
         } else {
             self.add_trades(batch);
+            if batch == workload.spec.get_opening_batch() {
+                let needs = self.cash_needs.iter_mut().zip(&self.opening_cash_needs);
+                needs.for_each(|(need, dated_need)| *need += dated_need);
+            }
             self.add_late_cash(batch);
         }
         let later = self.by_time.split_off(&(batch * workload.spec.batch_interval_ms * 1000));
@@ -237,8 +247,9 @@ impl DepositSchedule {
         }
         let delay = cure.and_then(|cure| self.workload.find_cure_delay(seller, instrument, cure));
         let Some(delay) = delay else { return };
-        let (batch, deposit) =
-            (u64::from(seed.batch), |amount| Deposit { member: seller, asset: instrument, amount });
+        let (spec, batch) = (&self.workload.spec, u64::from(seed.batch));
+        let batch = if spec.is_backlog_batch(batch) { spec.get_opening_batch() } else { batch };
+        let deposit = |amount| Deposit { member: seller, asset: instrument, amount };
         if self.workload.spec.kind == WorkloadKind::Gridlock {
             let timely_quantity = rng.next_u64() % quantity;
             self.add_deposit(batch, seed.hash, deposit(timely_quantity));

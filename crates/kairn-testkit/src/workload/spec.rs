@@ -11,6 +11,7 @@ use super::shortages::MIN_INSTRUMENTS;
 const DEFAULT_FLOOD_TRADES: u32 = 10_000_000;
 /// More would fill the dealer's default `max_pending_trades`.
 const MAX_BACKLOG_TRADES: u64 = 50_000_000;
+const DEFAULT_OPENING_TRADES: u64 = 25_000_000;
 /// The backlog is submitted at this many trades a second, or at the load's rate if that is higher.
 pub(super) const MIN_BACKLOG_RATE: u64 = 100_000;
 
@@ -33,6 +34,8 @@ pub enum WorkloadKind {
     Market,
     /// Every member has cash for 0.5% of its purchases, and 3% of the deliveries are short.
     Gridlock,
+    /// As `Market`. Halfway through, the next business date opens, on which many earlier trades are due.
+    Opening,
 }
 
 impl std::str::FromStr for WorkloadKind {
@@ -69,6 +72,9 @@ pub struct WorkloadSpec {
     /// The number of trades without securities that `Market` has waiting when its load starts.
     #[serde(default)]
     pub backlog_trades: u64,
+    /// The number of trades of `Opening` that precede its load, and settle on the next business date.
+    #[serde(default)]
+    pub opening_trades: u64,
 }
 
 impl WorkloadSpec {
@@ -87,6 +93,7 @@ impl WorkloadSpec {
             is_matched: false,
             has_random_ids: false,
             backlog_trades: 0,
+            opening_trades: if kind == WorkloadKind::Opening { DEFAULT_OPENING_TRADES } else { 0 },
         }
     }
 
@@ -98,6 +105,11 @@ impl WorkloadSpec {
         ensure!(
             self.backlog_trades == 0 || self.kind == WorkloadKind::Market,
             "only the market workload has a backlog: omit --backlog-trades"
+        );
+        let is_opening = self.kind == WorkloadKind::Opening;
+        ensure!(
+            self.opening_trades == 0 || is_opening,
+            "only the opening workload has dated trades: omit --opening-trades"
         );
         let min_instruments = if self.has_pair_trades() { MIN_INSTRUMENTS.into() } else { 1 };
         let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
@@ -113,6 +125,7 @@ impl WorkloadSpec {
                 min_instruments..=MAX_INSTRUMENTS as u64,
             ),
             ("backlog_trades", self.backlog_trades, 0..=MAX_BACKLOG_TRADES),
+            ("opening_trades", self.opening_trades, is_opening.into()..=MAX_BACKLOG_TRADES),
         ] {
             let (min, max) = (range.start(), range.end());
             ensure!(
@@ -120,30 +133,56 @@ impl WorkloadSpec {
                 "{parameter} is {value}, but must be from {min} to {max}"
             );
         }
+        ensure!(
+            !is_opening || self.get_opening_batch() * self.batch_interval_ms < DAY_MS,
+            "the opening would be more than a day after the start: lower batch_count or batch_interval_ms"
+        );
         Ok(())
     }
 
     /// Returns whether the module `pairs` defines the trades.
     pub(super) fn has_pair_trades(&self) -> bool {
-        matches!(self.kind, WorkloadKind::Market | WorkloadKind::Gridlock)
+        self.is_market() || self.kind == WorkloadKind::Gridlock
+    }
+
+    /// Returns whether the load is that of `Market`.
+    #[inline]
+    pub(super) fn is_market(&self) -> bool {
+        matches!(self.kind, WorkloadKind::Market | WorkloadKind::Opening)
+    }
+
+    /// Returns the number of trades that precede the load. Both kinds are called its backlog below.
+    #[inline]
+    pub(super) fn count_early_trades(&self) -> u64 {
+        self.backlog_trades + self.opening_trades
+    }
+
+    /// Returns the batch with which `Opening` opens its second date. Half of the load's batches precede it.
+    pub fn get_opening_batch(&self) -> u64 {
+        self.get_load_batches().start() + self.batch_count / 2
     }
 
     /// Returns the number of batches, from batch 1, that receive the backlog.
     fn count_backlog_batches(&self) -> u64 {
         let batch_trades = self.rate.max(MIN_BACKLOG_RATE) * self.batch_interval_ms / 1000;
-        self.backlog_trades.div_ceil(batch_trades)
+        self.count_early_trades().div_ceil(batch_trades)
     }
 
     #[inline]
     pub(super) fn is_backlog_batch(&self, batch: u64) -> bool {
-        self.backlog_trades > 0 && batch <= self.count_backlog_batches()
+        self.count_early_trades() > 0 && batch <= self.count_backlog_batches()
+    }
+
+    /// Returns the batches that receive the dated trades of `Opening`.
+    pub(super) fn iter_dated_batches(&self) -> Range<u64> {
+        1..if self.opening_trades > 0 { self.count_backlog_batches() + 1 } else { 1 }
     }
 
     /// Returns the batches that are measured. A backlog precedes them, and then one batch without trades.
     #[inline]
     pub fn get_load_batches(&self) -> RangeInclusive<u64> {
         let earlier_count =
-            if self.backlog_trades == 0 { 0 } else { self.count_backlog_batches() + 1 };
+            if self.count_early_trades() == 0 { 0 } else { self.count_backlog_batches() + 1 };
         earlier_count + 1..=earlier_count + self.batch_count
     }
 
@@ -157,7 +196,8 @@ impl WorkloadSpec {
     /// Returns the number of trades that are scheduled for `batch`, without the flood.
     pub(super) fn count_batch_trades(&self, batch: u64) -> u64 {
         if self.is_backlog_batch(batch) {
-            let count_through = |batch| self.backlog_trades * batch / self.count_backlog_batches();
+            let count_through =
+                |batch| self.count_early_trades() * batch / self.count_backlog_batches();
             return count_through(batch) - count_through(batch - 1);
         }
         let index = batch.checked_sub(*self.get_load_batches().start());

@@ -146,6 +146,7 @@ impl Iterator for SubmitterTrades {
             ),
             submitter: self.submitter,
             terms: self.draw_terms(),
+            optional_terms: Default::default(),
             is_held: false,
         };
         self.trade_index += 1;

@@ -97,6 +97,7 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
     let rejected = (state.rejected_count > 0).then_some(state.rejected_count);
     output.print(&ReplayReport { totals: &totals, rejected }, || {
         let cancelled = (totals.cancelled > 0).then(|| format!(" {} cancelled,", totals.cancelled));
+        let split = (totals.split > 0).then(|| format!(" {} split,", totals.split));
         format!(
             "Replayed {} rows in {} batches, in {elapsed_seconds:.2} s ({:.0} rows/s).\n\
              {} trades accepted, {} settled,{} {} pending. The results are in {}.",
@@ -105,7 +106,7 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
             state.row_count as f64 / elapsed_seconds,
             totals.accepted,
             totals.settled,
-            cancelled.unwrap_or_default(),
+            cancelled.unwrap_or_default() + &split.unwrap_or_default(),
             totals.pending,
             args.output.display()
         )

@@ -163,6 +163,17 @@ fn bench_ends_every_market_trade_that_can_settle_although_members_crash() {
 }
 
 #[test]
+fn bench_settles_the_dated_trades_from_the_opening_on() {
+    let workspace = Workspace::new();
+    let options = "--workload opening --opening-trades 5000 --batches 2 --replicas 1";
+    let report = get_report(&workspace, &format!("bench {SMALL_MARKET} {options}"));
+    assert_eq!([&report["accepted"], &report["pending"]], [9000, 90]);
+    let opening_index = report["opening"]["batch_id"].as_u64().unwrap() as usize - 1;
+    let earlier = &report["batches"].as_array().unwrap()[..opening_index];
+    assert!(earlier.iter().map(|it| it["settled_count"].as_u64().unwrap()).sum::<u64>() < 4000);
+}
+
+#[test]
 fn bench_settles_every_gridlock_trade_in_the_drain() {
     let workspace = Workspace::new();
     let options = "--workload gridlock --batches 2 --replicas 1";

@@ -69,12 +69,7 @@ fn generate_and_replay_refuse_what_they_cannot_do() {
 #[test]
 fn simulate_matches_holds_and_cancels_as_replay_does() {
     let workspace = Workspace::new();
-    fs::create_dir(workspace.get_path("scenario")).unwrap();
-    let write_file = |name: &str, text: &str| {
-        let text = text.replace("$B", "BUYRDEFF").replace("$S", "SELLFRPP");
-        let terms = "BUYRDEFF,SELLFRPP,US0378331005";
-        workspace.write_file(&format!("scenario/{name}"), &text.replace("$T", terms));
-    };
+    let write_file = |name, text| write_scenario_file(&workspace, name, text);
     write_file("scenario.toml", "batch_interval_ms = 700\nagreements = \"matched\"\n");
     write_file("members.csv", "member,batch_cash_limit\n$B,1000\n$S,0\n");
     write_file("instruments.csv", "isin\nUS0378331005\n");
@@ -95,18 +90,65 @@ fn simulate_matches_holds_and_cancels_as_replay_does() {
          2,release,$S,,,released\n2,release,$S,,,cancelled\n2,release,$S,,,late\n\
          4,cancel,$B,,,cancelled\n4,cancel,$S,,,cancelled\n800,release,$B,,,released\n",
     );
+    compare_runs(&workspace, &[("accepted", 6), ("settled", 2), ("cancelled", 2), ("pending", 2)]);
+}
+
+/// The seller lacks the bonds for `big`, so that it cannot settle before its split.
+#[test]
+fn simulate_plays_dates_kinds_repos_and_splits_as_replay_does() {
+    let workspace = Workspace::new();
+    let write_file = |name, text| write_scenario_file(&workspace, name, text);
+    write_file(
+        "scenario.toml",
+        "batch_interval_ms = 700\ntrade_date = 2027-01-08\ncutoff_ms = 1000\nopening_ms = 2500\n",
+    );
+    write_file("members.csv", "member,batch_cash_limit\n$B,1000\n$S,1000\n");
+    write_file("instruments.csv", "isin\nUS0378331005\n");
+    write_file("balances.csv", "member,asset,amount\n$S,US0378331005,500\n$B,EUR,900\n");
+    write_file(
+        "trades.csv",
+        "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount,settlement_date,kind,after,allows_partial\n\
+         1,start,$S,$T,10,20,,,,\n1,end,$B,$S,$B,US0378331005,10,21,2027-01-09,,start,\n\
+         1,later,$B,$T,1,1,2027-01-11,,,\n1,gift,$S,$T,4,,,free,,\n1,fee,$B,$B,$S,,,8,,payment,,\n\
+         1,big,$B,$T,2000,200,,,,true\n",
+    );
+    write_file(
+        "events.csv",
+        "time_ms,action,member,asset,amount,trade_id\n900,split,$S,,1000,big\n2900,hold,$B,,,big\n\
+         2901,split,$S,,100,big·1\n2902,release,$B,,,big·3\n2903,cancel,$B,,,big·2\n2903,cancel,$S,,,big·2\n",
+    );
+    let expected =
+        [("accepted", 6), ("settled", 5), ("cancelled", 1), ("split", 2), ("pending", 2)];
+    compare_runs(&workspace, &expected);
+
+    write_file("scenario.toml", "batch_interval_ms = 36000000\ntrade_date = 2027-01-08\n");
+    workspace.expect_error(
+        "simulate scenario --output real",
+        1,
+        "settlement_date of trade end opens during",
+    );
+}
+
+fn write_scenario_file(workspace: &Workspace, name: &str, text: &str) {
+    fs::create_dir_all(workspace.get_path("scenario")).unwrap();
+    let text = text.replace("$T", "$B,$S,US0378331005");
+    let text = text.replace("$B", "BUYRDEFF").replace("$S", "SELLFRPP");
+    workspace.write_file(&format!("scenario/{name}"), &text);
+}
+
+fn compare_runs(workspace: &Workspace, expected_totals: &[(&str, u64)]) {
     let totals = workspace.get_json("replay scenario --output replayed");
     let text =
         workspace.get_text("simulate scenario --output real --replicas 1 --data-directory scratch");
     let report: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
-    for (key, expected) in [("accepted", 6), ("settled", 2), ("cancelled", 2), ("pending", 2)] {
+    for &(key, expected) in expected_totals {
         assert_eq!([&totals[key], &report[key]], [expected; 2], "{key}");
     }
     // A slow machine may acknowledge or settle a trade in a later batch, so the batch ids are left out.
     for (name, column_count) in [("acks", 3), ("outcomes", 2), ("balances", 3)] {
         let read_rows = |directory: &str| {
             let mut rows =
-                read_columns(&workspace, &format!("{directory}/{name}.csv"), column_count);
+                read_columns(workspace, &format!("{directory}/{name}.csv"), column_count);
             rows.sort();
             rows
         };

@@ -36,6 +36,13 @@ impl StreamReader {
                 self.verdict.add_count("revocations", 1);
                 self.account.update_holding(asset, |it| it.standing_cap -= i128::from(amount));
             }
+            (_, Outcome::Applied(Receipt::Splits(results))) => {
+                let counts = &mut self.history.split_number_counts;
+                *counts.entry(self.last_frozen.next()).or_default() += 2 * results.len();
+                for rejection in results.iter().filter_map(|result| result.err()) {
+                    self.verdict.add_count(&format!("rejected_split.{rejection:?}"), 1);
+                }
+            }
             (_, Outcome::Rejected(Rejection::Superseded)) => {
                 self.verdict.add_count("superseded_commands", 1);
             }
@@ -68,7 +75,9 @@ impl StreamReader {
             let id = (group.trade_date, &trade_id.context("a trade id is invalid")?);
             tracing::debug!(member = %self.member, sequence, trade_id = %id.1, ?result);
             match result {
-                RowResult::Accepted { number, .. } => self.add_trade(id, row.terms, number, true),
+                RowResult::Accepted { number, .. } => {
+                    self.add_trade(id, (row.terms, row.optional_terms.as_deref()), number, true)
+                }
                 RowResult::Rejected(rejection) => self.add_rejection(id, rejection),
                 RowResult::Duplicate(_) | RowResult::Deferred(_) => {}
             }

@@ -17,8 +17,8 @@ use kairn_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    BatchSummary, OutcomeFold, Verdict, get_batch, hash_trade, hash_trade_id,
-    trade_index::AcceptedTrade,
+    BatchSummary, OutcomeFold, Verdict, check, get_batch, hash_optional_terms, hash_trade,
+    hash_trade_id, trade_index::AcceptedTrade,
 };
 
 /// A command's log index, and its index in that entry.
@@ -40,6 +40,10 @@ pub struct MemberHistory {
     /// was rejected as blocked.
     pub recovery_withdrawals: Vec<(LogIndex, LogPosition, bool)>,
     pub command_checksums: FxHashSet<u128>,
+    /// The trade numbers that the member's splits took, whether or not they applied.
+    pub split_number_counts: BTreeMap<BatchId, usize>,
+    /// By the submitted trade of each split: its pending descendants, and the last batch that ended one.
+    pub families: FxHashMap<TradeNumber, (usize, BatchId)>,
     pub deposits: Vec<AssetAmount>,
     /// The cash that the batches of each date debited under their batch caps.
     pub daily_cash_debits: BTreeMap<TradeDate, i128>,
@@ -77,10 +81,18 @@ impl MemberHistory {
 
 struct PendingTrade {
     trade: Trade,
-    /// See [`hash_trade`].
-    hash: u64,
+    id_hash: u64,
+    submitter: MemberId,
+    /// The submitted trade, if this is a child.
+    root: Option<TradeNumber>,
     /// The index in [`MemberHistory::accepted`], if the member submitted the trade.
     accepted_index: Option<u32>,
+}
+
+impl PendingTrade {
+    fn compute_hash(&self) -> u64 {
+        hash_trade(self.id_hash, &self.trade, self.submitter)
+    }
 }
 
 #[derive(Default)]
@@ -146,9 +158,19 @@ impl StreamReader {
         match event {
             Event::CounterpartySubmitted(notice) => {
                 let SubmissionNotice { number, trade_date, trade_id, terms, .. } = notice;
-                self.add_trade((trade_date, &trade_id), terms, number, false);
+                self.add_trade(
+                    (trade_date, &trade_id),
+                    (terms, Some(&notice.optional_terms)),
+                    number,
+                    false,
+                );
                 self.history.late_matches.extend(notice.is_unmatched.then_some((number, None)));
             }
+            Event::TradeSplit(split) => self.add_children(split),
+            Event::CancelledWithPredecessor { .. } => {
+                self.verdict.add_count("cancelled_successors", 1)
+            }
+            Event::ChildInstructed { .. } => self.verdict.add_count("instructed_children", 1),
             Event::CommandRecorded(recorded) => self.read_command(*recorded)?,
             Event::Deposited(amounts) => {
                 for &AssetAmount { asset, amount } in &amounts {
@@ -179,22 +201,53 @@ impl StreamReader {
     fn add_trade(
         &mut self,
         (trade_date, trade_id): (TradeDate, &TradeId),
-        terms: TradeTerms,
+        (terms, optional_terms): (TradeTerms, Option<&OptionalTerms>),
         number: TradeNumber,
         is_own: bool,
     ) {
         let (trade, history) = (terms.to_trade(self.member, number), &mut self.history);
         let submitter = if is_own { self.member } else { terms.counterparty };
-        let hash = hash_trade(hash_trade_id(trade_date, trade_id), &trade, submitter);
+        let optional_hash = hash_optional_terms(optional_terms);
+        let id_hash = hash_trade_id(trade_date, trade_id) ^ optional_hash;
+        let hash = hash_trade(id_hash, &trade, submitter);
         let accepted_index = is_own.then_some(history.accepted.len() as u32);
         let summary = get_batch(&mut history.summaries, self.last_frozen.next());
         if is_own {
             summary.acknowledged.insert(hash);
-            history.accepted.push(AcceptedTrade::new(trade_date, trade_id, &trade, submitter));
+            history.accepted.push(AcceptedTrade::new(
+                trade_date,
+                trade_id,
+                (&trade, optional_hash),
+                submitter,
+            ));
         } else {
             summary.received.insert(hash);
         }
         self.new_trades.entry(self.last_frozen.next()).or_default().push(number);
-        self.pending.insert(number, PendingTrade { trade, hash, accepted_index });
+        self.pending
+            .insert(number, PendingTrade { trade, id_hash, submitter, root: None, accepted_index });
+    }
+
+    fn add_children(&mut self, TradeSplit { parent, children }: TradeSplit) {
+        let found = self.pending.get(&parent);
+        check!(
+            self.verdict,
+            ExactlyOnce,
+            found.is_some(),
+            "trade {parent} is split, but is not pending"
+        );
+        let Some(&PendingTrade { trade, id_hash, submitter, root, .. }) = found else { return };
+        let root = root.unwrap_or(parent);
+        self.history.families.entry(root).or_default().0 += children.len();
+        self.verdict.add_count("splits", (trade.seller == self.member).into());
+        let batch_id = self.last_frozen.next();
+        for trade in children.map(|child| child.to_trade(&trade)) {
+            let child =
+                PendingTrade { trade, id_hash, submitter, root: Some(root), accepted_index: None };
+            let summary = get_batch(&mut self.history.summaries, batch_id);
+            summary.add_child(child.compute_hash(), parent.batch_id() == batch_id);
+            self.new_trades.entry(batch_id).or_default().push(trade.number);
+            self.pending.insert(trade.number, child);
+        }
     }
 }

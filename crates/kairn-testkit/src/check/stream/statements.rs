@@ -49,7 +49,7 @@ impl StreamReader {
             });
         }
         let standing_draw = get_amount(&sum_amounts(&statement.standing_draws), AssetId::CASH);
-        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let date = result.get_business_date();
         *self.history.daily_cash_debits.entry(date).or_default() +=
             (-get_amount(&net, AssetId::CASH)).max(0) - standing_draw;
 
@@ -86,9 +86,17 @@ impl StreamReader {
             );
             let Some(pending) = pending else { continue };
             let (history, trade) = (&mut self.history, &pending.trade);
-            self.outcomes.add_trade(&mut history.summaries, member, trade, status, || pending.hash);
+            self.outcomes.add_trade(&mut history.summaries, member, trade, status, || {
+                pending.compute_hash()
+            });
             if let Some(index) = pending.accepted_index {
                 history.accepted[index as usize].set_final_status(status);
+            }
+            if let Some(root) = pending.root.filter(|_| status != TradeStatus::Pending) {
+                history
+                    .families
+                    .entry(root)
+                    .and_modify(|family| *family = (family.0 - 1, batch_id));
             }
             let count_name = match status {
                 TradeStatus::Pending => "rolls",
@@ -96,6 +104,10 @@ impl StreamReader {
                 TradeStatus::Cancelled(_) => "trades_cancelled",
             };
             self.verdict.add_count(count_name, (trade.buyer == member).into());
+            if count_name == "trades_settled" && trade.buyer == member {
+                self.verdict.add_count("free_deliveries", (trade.amount == 0).into());
+                self.verdict.add_count("payments", (trade.quantity == 0).into());
+            }
             if status == TradeStatus::Pending {
                 history.rolled_trades.insert(number, None);
                 self.pending.insert(number, pending);

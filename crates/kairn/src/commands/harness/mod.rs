@@ -87,6 +87,9 @@ pub struct WorkloadArgs {
     /// For market: start with this many trades that wait for securities
     #[arg(long, default_value_t = 0, value_name = "N")]
     backlog_trades: u64,
+    /// For opening: the trades that are due on the next business date [default: 25000000]
+    #[arg(long, value_name = "N")]
+    opening_trades: Option<u64>,
     /// Use matched agreements, so that both parties submit every trade
     #[arg(long)]
     matched: bool,
@@ -98,15 +101,17 @@ pub struct WorkloadArgs {
 impl WorkloadArgs {
     /// Returns the workload with the default rate, seed, members and instruments.
     pub fn build_spec(&self) -> WorkloadSpec {
+        let defaults = WorkloadSpec::new(self.workload);
         WorkloadSpec {
             batch_count: self.batches,
             batch_interval_ms: self.batch_interval_ms,
             outage_batches: self.outage_batches,
             flood_trades: self.flood_trades,
             backlog_trades: self.backlog_trades,
+            opening_trades: self.opening_trades.unwrap_or(defaults.opening_trades),
             is_matched: self.matched,
             has_random_ids: self.random_ids,
-            ..WorkloadSpec::new(self.workload)
+            ..defaults
         }
     }
 }
