@@ -93,6 +93,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 ## Measurements
 
+- [Market traffic at the capacity](market-capacity.md)
 - [Market traffic under rules 6](market-rules-6.md)
 - [Pacing and key tables on separate machines](market-pacing.md)
 - [The baseline: market traffic at the brief's size](market-baseline.md)

@@ -17,7 +17,7 @@ The servers of a site with two replicas were cut off in batch 12, and a survivor
 | Finality p99 in those batches, ms | 770 to 1,454 | 2,000 |
 | The longest gap in acknowledgements, at the restart | 9.9 s | 15 s |
 | Ack p99 in the batch of the restart | 23.6 s | |
-| A replica's processor time and writes, a trade | 19 to 22 µs; 430 bytes | |
+| A replica's processor time a trade | 19 to 22 µs | |
 
 - **The leader was on the lone site,** 20 ms from every other replica, because the highest id campaigns first. A commit took 24.6 ms, and a gateway's round trip 56. So the lost site was not the leader's.
 - After the restart the dealer missed two funding calls, although it was funded, and its acknowledgements took 25 s to recover.
