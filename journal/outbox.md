@@ -52,7 +52,7 @@ The fault test runs outboxes against the real ledger with delayed, duplicated, r
 
 - The books' checkpoint was first compared with the outbox by their counts of records. An outbox that stores only waiting rows can have fewer, so the log now holds a cursor.
 - Matches first had strict priority. In a cluster run at twice the capacity, the dealer's new trades of the first batch waited 53 s while later rows passed.
-  In a test, 8,192 new trades went after all of 32,768 later matches. Now matches lead by at most one full group, and then share the stream equally. The cluster run was not repeated with this change.
+  In a test, 8,192 new trades went after all of 32,768 later matches. Now matches lead by at most one full group, and then share the stream equally. That limited a dealer to two shares, so [new trades now get a 16th](overload.md#the-leaders-queue).
 - A standby forgot a conflicting row whose date had expired, and never sent its dispute. It now adopts those rows.
 - Rows rejected for an invalid quantity were disputed at first, as if they were conflicts.
 - A node reported rules 6 before the activation, which the ledger does not count. It now reports after the activation, and after its queued rows.

@@ -28,3 +28,42 @@ The first three changes were measured together. `apply_page` took about 2.9 µs 
 **The limit on unbooked rows** (`kairn-outbox/src/books_window.rs`) is what the books apply in a third of the time until the next call must be answered: 0.7 s at the close, and 4 s just after it.
 A limit on the age of the oldest unbooked group was rejected by reasoning. It takes a replica's close for the node's own lag, and a drained outbox is answered long before that age shows. A constant
 half second would stop a healthy dealer after each statement, when the lag is harmless.
+
+## The leader's queue
+
+At 200,000/s on three 1-core replicas, which is less than twice their capacity, the light members' median acknowledgement took 3.2 s. Reading the queue found three causes.
+
+| Cause | Mechanism | Change |
+|---|---|---|
+| The refund of matches inverted the fairness. | A member that lags finds that its rows have become matches, which are free. One that keeps up submits first, and pays for every row. So the equal share fell until nearly all members lagged. | Two tiers (`tiered_queue.rs`). Light members go first, and count rows. Refunds apply only among the heavy ones. |
+| A refund came too late. | It lowered a lane's virtual time after an item had left. A striped stream has one item in its lane at a time, so each group of matches waited for its whole length. | The refund shortens the wait of the lane's first item. |
+| The outbox gave matches half of a full stream. | A dealer's groups were then refunded by half at most. It got two shares, and needs about fifty. | New trades keep a 16th. |
+
+The host was too busy to compare policies, so `kairn-coordinator/tests/overload_model.rs` runs the real queue in a fluid model of `market`: 320 members with their windows, a capacity of 200,000 rows a second, and a close that
+takes a quarter of it. Each cell is the share of the light members' rows that took over 250 ms, and the trades that both parties had submitted, as a share of the capacity, over 30 s.
+
+| Queue | Matches' part of a group | 1.2 times the capacity | 1.5 times | Twice | Four times |
+|---|--:|--:|--:|--:|--:|
+| one tier, as before | a half | 12%; 87% | 7%; 70% | 15%; 64% | 73%; 65% |
+| one tier | 15/16 | 20%; 90% | 16%; 79% | 27%; 78% | 85%; 79% |
+| two tiers | a half | 5%; 82% | 3%; 70% | 0%; 59% | 0%; 65% |
+| two tiers | 15/16 | 6%; 83% | 3%; 74% | 0%; 72% | 0%; 84% |
+| as built; heavy groups also wait during a close | 15/16 | 7%; 86% | 2%; 78% | 0%; 75% | 0%; 79% |
+
+**The two parts of target H conflict on this traffic.** At twice the capacity, 243 members are below the max-min fair share. They send 60% of the rows that the network can take, and the heavy members' matches of those
+trades need another 42%. So 90% settles only if heavy members get almost no new trades, and light ones no room for bursts. The model charges a match as much as a new trade. At half of that it gave 81 to 88%.
+
+| Option | Result |
+|---|---|
+| A credit of 110% of the heavy members' share, not 120 or 125% | 2 to 6 points more settle in the model, which has no bursts. |
+| Every signer starts an overload with 8,192 rows of credit, not 4,096 | At four times the capacity, 10 to 12% of the light rows were late, because the heavy members stayed light for seconds. |
+| Every signer starts with 2,048 rows | In a real run at 1.1 times the capacity, one close made many members heavy for the rest of the load. A signer now starts with as many rows as it has sent before, up to 16,384 a core. |
+| A heavy signer keeps earning credit | Rejected by reasoning. Each then gets the light share, which is the first row of the table without its refunds. |
+
+The price of the last choice: a member near the share that becomes heavy in a burst stays so until its backlog is gone. Those are the late rows at 1.2 and 1.5 times the capacity.
+
+## Acknowledgements during a close
+
+[Rules 6](rules-6.md#stages) need a queue before `Settlement` that memory bounds, but the leader still stopped all trades after one second's work. At 1,000,000/s on one replica it proposed none for 1.5 s of a close.
+The window is now three seconds' work, and four for light members, within the million trades a core that `Admission` may be ahead. Under overload heavy members still fill only a quarter of a second.
+The leader now also counts as overloaded when 256 KiB have waited for half a second, because matches by number are too short to reach the earlier threshold.

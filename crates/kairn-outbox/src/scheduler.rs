@@ -1,7 +1,7 @@
 //! Chooses the rows of the next group.
 //!
 //! Rows go in the order of their arrival, with two exceptions. A row that adds no trade, such as a match, goes
-//! first, but under overload such rows get only half of the stream. A deferred row waits in a *lane*,
+//! first, but under overload up to a 16th of the stream is left to the others. A deferred row waits in a *lane*,
 //! with the later rows of its scope: one counterparty, or all.
 //!
 //! The ledger defers every new trade of a scope until a group has read the scope's last deferral. So a lane sends only
@@ -28,8 +28,8 @@ const LANE_GROWTH_FACTOR: usize = 8;
 /// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
 const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
 
-/// Once priority rows lead the other rows by this many, the other rows go first in the next group.
-const MAX_PRIORITY_LEAD: usize = MAX_GROUP_TRADES;
+/// While groups are full, the other rows have this fraction of every second one, ahead of the priority rows.
+const RESERVE_DIVISOR: usize = 8;
 
 /// A counterparty, or `None` for all.
 type Scope = Option<MemberId>;
@@ -61,6 +61,8 @@ pub(crate) struct Selection {
     /// The rows, where one with optional terms counts twice because it can be twice as long.
     size: usize,
     size_limit: usize,
+    /// Unlike `size_limit`, it also splits a request.
+    max_size: usize,
     last_version: RequestVersion,
 }
 
@@ -82,7 +84,7 @@ impl Selection {
         let limit =
             if row.version == self.last_version { MAX_GROUP_TRADES } else { self.size_limit };
         let date = row.row.trade.trade_date;
-        self.is_full |= size > limit
+        self.is_full |= size > limit.min(self.max_size)
             || (row.match_number == TradeNumber(0) && *self.trade_date.get_or_insert(date) != date);
         if !self.is_full {
             (self.size, self.last_version, row.phase) = (size, row.version, RowPhase::Signed);
@@ -96,9 +98,9 @@ impl Selection {
 #[derive(Default)]
 pub(crate) struct Scheduler {
     priority_rows: VecDeque<RowHandle>,
-    /// How many more priority rows than other rows the present series of full groups has had.
-    priority_lead: usize,
-    /// How many of the first `priority_rows` go first whatever `priority_lead` is.
+    /// Whether the next group has a reserve; see [`RESERVE_DIVISOR`].
+    is_reserve_due: bool,
+    /// How many of the first `priority_rows` go first even then.
     strict_priority_count: usize,
     new_rows: VecDeque<RowHandle>,
     lanes: BTreeMap<Scope, Lane>,
@@ -224,13 +226,33 @@ impl Scheduler {
         now: Instant,
     ) -> Selection {
         let mut selection = Selection { size_limit, ..Selection::default() };
-        if self.priority_lead < MAX_PRIORITY_LEAD || self.strict_priority_count > 0 {
-            self.select_priority_rows(&mut selection, table);
+        if self.is_reserve_due && self.strict_priority_count == 0 && !self.priority_rows.is_empty()
+        {
+            selection.max_size = size_limit / RESERVE_DIVISOR;
+            self.select_other_rows(&mut selection, table, &unread_sequences, now);
         }
-        let first_count = selection.rows.len();
+        (selection.max_size, selection.is_full) = (MAX_GROUP_TRADES, false);
+        self.select_priority_rows(&mut selection, table);
+        self.select_other_rows(&mut selection, table, &unread_sequences, now);
+        self.is_reserve_due = selection.is_full && !self.is_reserve_due;
+        self.has_remainder = selection.is_full;
+        if self.priority_rows.is_empty() && self.new_rows.is_empty() {
+            self.ready_time = None;
+            self.new_rows.shrink_to(MAX_VISITS_PER_GROUP);
+        }
+        selection
+    }
+
+    fn select_other_rows(
+        &mut self,
+        selection: &mut Selection,
+        table: &mut RowTable,
+        unread_sequences: &std::ops::Range<u64>,
+        now: Instant,
+    ) {
         let due = self.iter_idle_lanes(unread_sequences.start).filter(|it| it.1.retry_time <= now);
         for scope in Vec::from_iter(due.map(|(scope, _)| *scope)) {
-            self.select_lane_rows(scope, &mut selection, table, unread_sequences.end);
+            self.select_lane_rows(scope, selection, table, unread_sequences.end);
         }
         let visit_count = if self.lanes.contains_key(&None) { 0 } else { MAX_VISITS_PER_GROUP };
         for _ in 0..visit_count {
@@ -240,17 +262,6 @@ impl Scheduler {
             }
             self.new_rows.pop_front();
         }
-        let other_count = selection.rows.len() - first_count;
-        self.select_priority_rows(&mut selection, table);
-        let lead = self.priority_lead + selection.rows.len() - other_count;
-        let lead = lead.saturating_sub(other_count).min(MAX_PRIORITY_LEAD);
-        self.priority_lead = if selection.is_full { lead } else { 0 };
-        self.has_remainder = selection.is_full;
-        if self.priority_rows.is_empty() && self.new_rows.is_empty() {
-            self.ready_time = None;
-            self.new_rows.shrink_to(MAX_VISITS_PER_GROUP);
-        }
-        selection
     }
 
     fn select_priority_rows(&mut self, selection: &mut Selection, table: &mut RowTable) {

@@ -7,17 +7,9 @@ use kairn_protocol::{GatewayId, Principal, limits::SEQUENCE_WINDOW};
 const MAX_BYTES: u64 = 256 << 20;
 const MAX_LANE_BYTES: u64 = 16 << 20;
 const MAX_LANE_ITEMS: usize = 2 * SEQUENCE_WINDOW;
-/// A lane is backlogged, and loses what it saved, once this fraction of the most that it can save waits.
-const BACKLOG_DIVISOR: u64 = 4;
-/// While the queue is empty nobody competes, so a lane keeps only this fraction of the most that it can
-/// save. Otherwise the busiest signer would get nothing at the start of an overload.
-const IDLE_DIVISOR: u64 = 32;
-/// A lane pays a surcharge while more than this fraction of the most that it can save waits.
-const SURCHARGE_THRESHOLD_DIVISOR: u64 = 64;
-/// The surcharge, as a fraction of an item's bytes. It leaves a signer just below the equal share room
-/// for its bursts and for the overhead of its smaller groups.
-const SURCHARGE_DIVISOR: u64 = 4;
-/// This fraction of a refund stays charged, so that no lane can stop the others.
+/// The most refund that a lane can save.
+const MAX_REFUND_BYTES: u64 = 4 << 20;
+/// This fraction of an item stays charged, so that no lane can stop the others.
 const MIN_CHARGE_DIVISOR: u64 = 64;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
@@ -26,9 +18,6 @@ pub type LaneId = (Principal, Option<GatewayId>);
 
 /// Each lane's items leave in order. A lane's virtual time counts the bytes that it was served, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
-///
-/// An item is *light* if it ends by the queue's own virtual time: its signer has been served less than
-/// the backlogged ones.
 #[derive(Debug)]
 pub struct FairQueue<T> {
     lanes: BTreeMap<LaneId, Lane<T>>,
@@ -36,11 +25,7 @@ pub struct FairQueue<T> {
     ends: BTreeSet<(u64, LaneId)>,
     /// The latest start of an item that has left.
     virtual_time: u64,
-    /// `virtual_time` when the queue was last empty.
-    idle_time: u64,
     byte_count: u64,
-    /// The most of its share that a lane can leave unused and claim later.
-    pub max_saved_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -52,10 +37,20 @@ struct Lane<T> {
     refunded_bytes: u64,
 }
 
+impl<T> Lane<T> {
+    /// Returns the virtual time at which the first item ends. A refund counts already here, or each group of
+    /// matches would wait for its whole length.
+    fn find_end_time(&self) -> Option<u64> {
+        let (_, byte_count) = self.items.front()?;
+        let min_bytes = byte_count.div_ceil(MIN_CHARGE_DIVISOR);
+        Some(self.virtual_time + byte_count.saturating_sub(self.refunded_bytes).max(min_bytes))
+    }
+}
+
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (lanes, ends) = Default::default();
-        Self { lanes, ends, virtual_time: 0, idle_time: 0, byte_count: 0, max_saved_bytes: 0 }
+        Self { lanes, ends, virtual_time: 0, byte_count: 0 }
     }
 }
 
@@ -64,36 +59,28 @@ impl<T> FairQueue<T> {
         self.byte_count
     }
 
+    pub fn count_waiting_lanes(&self) -> usize {
+        self.ends.len()
+    }
+
     pub fn iter_items(&self, lane_id: LaneId) -> impl DoubleEndedIterator<Item = &T> {
         self.lanes.get(&lane_id).into_iter().flat_map(|lane| &lane.items).map(|(item, _)| item)
     }
 
     /// Past a bound, the newest items of the longest lane are dropped.
     pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
-        let signer_time = self.find_signer_time(lane_id.0).min(self.virtual_time);
         let create_lane =
             || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0, refunded_bytes: 0 };
         let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
         if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
             return;
         }
-        // A signer's lanes share what it has saved, so that it gains nothing by changing its gateway.
-        if lane.items.is_empty() {
-            lane.virtual_time = lane.virtual_time.max(signer_time);
-        }
         lane.items.push_back((item, byte_count));
         lane.byte_count += byte_count;
-        let backlog_bytes = self.max_saved_bytes / BACKLOG_DIVISOR;
-        let saved_bytes = if lane.byte_count > backlog_bytes { 0 } else { self.max_saved_bytes };
-        let (_, first_bytes) = lane.items[0];
-        self.ends.remove(&(lane.virtual_time + first_bytes, lane_id));
-        // A lane that was already backlogged keeps its turn.
-        if lane.byte_count - byte_count <= backlog_bytes {
-            let earliest_time = (self.virtual_time.saturating_sub(saved_bytes))
-                .max(self.idle_time.saturating_sub(self.max_saved_bytes / IDLE_DIVISOR));
-            lane.virtual_time = lane.virtual_time.max(earliest_time);
+        if lane.items.len() == 1 {
+            lane.virtual_time = lane.virtual_time.max(self.virtual_time);
+            self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
         }
-        self.ends.insert((lane.virtual_time + first_bytes, lane_id));
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
@@ -102,61 +89,40 @@ impl<T> FairQueue<T> {
 
     /// Takes `byte_count` bytes of an item that has left out of the lane's share again.
     pub fn refund_bytes(&mut self, lane_id: LaneId, byte_count: u64) {
-        if let Some(lane) = self.lanes.get_mut(&lane_id) {
-            let refund = byte_count - byte_count.div_ceil(MIN_CHARGE_DIVISOR);
-            lane.refunded_bytes = MAX_LANE_BYTES.min(lane.refunded_bytes + refund);
-        }
-    }
-
-    /// Returns the latest virtual time of any lane of `signer`.
-    fn find_signer_time(&self, signer: Principal) -> u64 {
-        self.iter_signer_lanes(signer).map(|lane| lane.virtual_time).max().unwrap_or(0)
+        let Some(lane) = self.lanes.get_mut(&lane_id) else { return };
+        lane.find_end_time().map(|time| self.ends.remove(&(time, lane_id)));
+        lane.refunded_bytes = MAX_REFUND_BYTES.min(lane.refunded_bytes + byte_count);
+        self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
     }
 
     pub fn has_items(&self, signer: Principal) -> bool {
-        self.iter_signer_lanes(signer).any(|lane| !lane.items.is_empty())
-    }
-
-    fn iter_signer_lanes(&self, signer: Principal) -> impl Iterator<Item = &Lane<T>> {
         let lanes = self.lanes.range((signer, None)..);
-        lanes.take_while(move |(id, _)| id.0 == signer).map(|(_, lane)| lane)
+        lanes.take_while(|(id, _)| id.0 == signer).any(|(_, lane)| !lane.items.is_empty())
     }
 
     /// Removes the next item, and returns it with its lane and its bytes.
-    pub fn pop_item(&mut self, is_light_only: bool) -> Option<(LaneId, T, u64)> {
-        let is_allowed =
-            |(end_time, _): &&(u64, _)| !is_light_only || *end_time <= self.virtual_time;
-        let (end_time, lane_id) = *self.ends.first().filter(is_allowed)?;
-        self.ends.pop_first();
+    pub fn pop_item(&mut self) -> Option<(LaneId, T, u64)> {
+        let (end_time, lane_id) = self.ends.pop_first()?;
         let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
         let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
         self.virtual_time = self.virtual_time.max(lane.virtual_time);
-        let refund = lane.refunded_bytes.min(byte_count);
-        lane.refunded_bytes -= refund;
-        lane.virtual_time = end_time - refund;
-        if lane.byte_count > self.max_saved_bytes / SURCHARGE_THRESHOLD_DIVISOR {
-            lane.virtual_time += (byte_count - refund) / SURCHARGE_DIVISOR;
-        }
+        lane.refunded_bytes = lane.refunded_bytes.saturating_sub(byte_count);
+        lane.virtual_time = end_time;
         lane.byte_count -= byte_count;
-        if let Some((_, next_bytes)) = lane.items.front() {
-            self.ends.insert((lane.virtual_time + next_bytes, lane_id));
-        }
+        self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
         self.byte_count -= byte_count;
-        if self.byte_count == 0 {
-            self.idle_time = self.virtual_time;
-        }
         Some((lane_id, item, byte_count))
     }
 
     fn shorten_longest_lane(&mut self) {
         let longest = self.lanes.iter_mut().max_by_key(|(_, lane)| lane.byte_count);
         let (lane_id, lane) = longest.expect("a full queue has a lane");
+        if lane.items.len() == 1 {
+            lane.find_end_time().map(|time| self.ends.remove(&(time, *lane_id)));
+        }
         let (_, byte_count) = lane.items.pop_back().expect("the longest lane has items");
         lane.byte_count -= byte_count;
         self.byte_count -= byte_count;
-        if lane.items.is_empty() {
-            self.ends.remove(&(lane.virtual_time + byte_count, *lane_id));
-        }
     }
 }
 
@@ -176,15 +142,11 @@ mod tests {
         let mut taken_bytes = 0;
         let pop_item = || {
             let (_, item, byte_count) =
-                (taken_bytes < target_bytes).then(|| queue.pop_item(false))??;
+                (taken_bytes < target_bytes).then(|| queue.pop_item())??;
             taken_bytes += byte_count;
             Some(item)
         };
         std::iter::from_fn(pop_item).collect()
-    }
-
-    fn take_light_items(queue: &mut FairQueue<u16>) -> Vec<u16> {
-        std::iter::from_fn(|| queue.pop_item(true).map(|(_, item, _)| item)).collect()
     }
 
     #[test]
@@ -213,7 +175,7 @@ mod tests {
     }
 
     #[test]
-    fn light_signer_passes_hundreds_of_backlogged_ones() {
+    fn small_item_passes_hundreds_of_backlogged_lanes() {
         let mut queue = FairQueue::default();
         (0..300).for_each(|member| push_items(&mut queue, member, 5, 100_000));
         for _ in 0..20 {
@@ -223,56 +185,22 @@ mod tests {
         }
     }
 
+    /// The groups of a stream that is striped over several gateways enter their lanes one at a time.
     #[test]
-    fn light_items_are_those_of_signers_that_left_their_share_unused() {
-        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
-        push_items(&mut queue, 0, 50, 100_000);
-        take_items(&mut queue, 3_000_000);
-        let mut take_light_items = |member, item_count| {
-            push_items(&mut queue, member, item_count, 100_000);
-            take_light_items(&mut queue)
-        };
-        assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
-        let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
-        assert_eq!(items, [2; 8], "each item costs 125,000 bytes with its surcharge");
-    }
-
-    #[test]
-    fn signer_at_the_equal_share_recovers_from_a_burst() {
-        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
-        for round in 0..100 {
-            (0..9).for_each(|member| push_items(&mut queue, member, 20, 1_000));
-            push_items(&mut queue, 9, if round == 0 { 10 } else { 1 }, 1_000);
-            take_items(&mut queue, 10_000);
+    fn refund_shortens_the_wait_of_a_lane_with_one_item() {
+        let (mut queue, lane_id) = (FairQueue::default(), (Principal::Member(MemberId(1)), None));
+        push_items(&mut queue, 0, 500, 6_400);
+        push_items(&mut queue, 1, 1, 64_000);
+        let mut counts = [0; 2];
+        while counts[1] < 60 {
+            let member = take_items(&mut queue, 1)[0];
+            counts[usize::from(member)] += 1;
+            if member == 1 {
+                push_items(&mut queue, 1, 1, 64_000);
+                queue.refund_bytes(lane_id, 64_000);
+            }
         }
-        assert_eq!(queue.iter_items((Principal::Member(MemberId(9)), None)).count(), 0);
-    }
-
-    #[test]
-    fn lanes_of_a_signer_share_its_savings_but_not_its_debt() {
-        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
-        let get_lane_id = |id| (Principal::Member(MemberId(1)), Some(GatewayId(id)));
-        push_items(&mut queue, 0, 50, 100_000);
-        take_items(&mut queue, 3_000_000);
-        let mut light_items = Vec::new();
-        for gateway in (1..=4).cycle().take(400) {
-            queue.push(get_lane_id(gateway), 1, 10_000);
-            light_items.extend(take_light_items(&mut queue));
-        }
-        assert_eq!(light_items.len(), 100);
-        take_items(&mut queue, 1_000_000);
-        queue.push(get_lane_id(5), 2, 100);
-        assert_eq!(take_items(&mut queue, 1), [2]);
-    }
-
-    #[test]
-    fn busiest_signer_of_an_idle_queue_gets_its_share_of_an_overload() {
-        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
-        push_items(&mut queue, 0, 50, 100_000);
-        take_items(&mut queue, u64::MAX);
-        push_items(&mut queue, 0, 10, 20_000);
-        push_items(&mut queue, 1, 10, 20_000);
-        assert!(take_items(&mut queue, 200_000).contains(&0));
+        assert!(counts[0] <= 20, "{counts:?}");
     }
 
     #[test]

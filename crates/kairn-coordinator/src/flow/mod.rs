@@ -1,6 +1,6 @@
 //! The leader's side of flow control. `journal/flow-control.md` has the reasons.
 //!
-//! Commands wait in an [`OrderedQueue`], which feeds a [`FairQueue`]. They enter the log while the [`Windows`] have room, which the
+//! Commands wait in an [`OrderedQueue`], which feeds a [`TieredQueue`]. They enter the log while the [`Windows`] have room, which the
 //! replicas' [`ProgressReport`]s free, and while the collecting batch is within its allowance.
 //! Safety depends on none of this.
 
@@ -9,6 +9,7 @@ mod expected_matches;
 mod fair_queue;
 mod ordered_queue;
 mod progress;
+mod tiered_queue;
 mod windows;
 
 pub use self::{
@@ -17,5 +18,6 @@ pub use self::{
     fair_queue::{FairQueue, LaneId},
     ordered_queue::{OrderedQueue, StreamItem},
     progress::{NetworkProgress, ProgressReport, StageIndexes},
+    tiered_queue::TieredQueue,
     windows::{Credit, EntryBytes, Windows},
 };

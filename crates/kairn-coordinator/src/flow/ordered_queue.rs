@@ -1,4 +1,4 @@
-//! Restores the order of each member's stream in front of a [`FairQueue`].
+//! Restores the order of each member's stream in front of a [`TieredQueue`].
 //!
 //! A stream's commands can arrive through several gateways, and so in any order. The ledger refuses one
 //! that is early, which costs its node a round trip. Nothing but speed depends on this queue.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kairn_protocol::{GatewayId, MemberId, Principal, limits::SEQUENCE_WINDOW};
 
-use super::{FairQueue, LaneId};
+use super::{LaneId, TieredQueue};
 
 /// Past either bound, an early item is queued as if it were in order.
 const MAX_EARLY_BYTES: u64 = 128 << 20;
@@ -18,6 +18,7 @@ const EARLY_TIMEOUT_MS: u64 = 1_000;
 pub trait StreamItem: PartialEq {
     /// Returns `None` if the item need not follow the sequence before its own.
     fn get_sequence(&self) -> Option<u64>;
+    fn count_rows(&self) -> u64;
 }
 
 /// An item enters its lane once its predecessor has left the queue, or is ahead of it in that lane.
@@ -25,7 +26,7 @@ pub trait StreamItem: PartialEq {
 /// A forged item can move a stream's cursor too far. That stream's items then keep their order of arrival.
 #[derive(Debug)]
 pub struct OrderedQueue<T> {
-    pub fair_queue: FairQueue<T>,
+    pub fair_queue: TieredQueue<T>,
     /// By member: the ledger's next sequence, or 0 while its stream is not ordered.
     applied_sequences: Vec<u64>,
     /// By member: the later of that and the sequence after the last one that has left in order.
@@ -186,6 +187,10 @@ mod tests {
     impl StreamItem for u64 {
         fn get_sequence(&self) -> Option<u64> {
             Some(*self)
+        }
+
+        fn count_rows(&self) -> u64 {
+            1
         }
     }
 

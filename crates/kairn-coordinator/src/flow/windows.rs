@@ -13,9 +13,15 @@ const MIN_ADMISSION_BYTES: u64 = 512 << 10;
 /// control entries waits behind it.
 const SETTLEMENT_PERIOD_MS: u64 = 1_000;
 const MIN_SETTLEMENT_BYTES: u64 = 1 << 20;
-/// Under overload, backlogged signers may fill only this fraction of that window. A standing queue would
+/// The work of this many periods may wait, so that acknowledgements go on through a close.
+const HEAVY_SETTLEMENT_PERIODS: u64 = 3;
+const LIGHT_SETTLEMENT_PERIODS: u64 = 4;
+/// Under overload, heavy signers may fill only this fraction of a period. A standing queue would
 /// delay each control entry, and leave light signers no room while a batch closes.
 const OVERLOAD_SETTLEMENT_DIVISOR: u64 = 4;
+/// The leader is overloaded if that fraction waits in its queue, or at least these bytes have for this long.
+const STANDING_QUEUE_BYTES: u64 = 256 << 10;
+const STANDING_QUEUE_MS: u64 = 500;
 /// Light signers may exceed the window by this much, so that even one flood cannot take all of it.
 const LIGHT_RESERVE_BYTES: u64 = 1 << 20;
 /// Commands other than trade groups have their own window, so that they never wait for trades.
@@ -34,7 +40,7 @@ pub struct EntryBytes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credit {
     pub allows_trades: bool,
-    /// See [`super::FairQueue`] for light items. It is true if `allows_trades` is.
+    /// See [`super::TieredQueue`] for light items. It is true if `allows_trades` is.
     pub allows_light_trades: bool,
     pub allows_other: bool,
 }
@@ -69,7 +75,11 @@ impl StageWindow {
     }
 
     fn get_size(&self) -> u64 {
-        self.period_bytes.into_iter().fold(self.min_bytes, u64::max)
+        self.get_period_bytes().max(self.min_bytes)
+    }
+
+    fn get_period_bytes(&self) -> u64 {
+        self.period_bytes.into_iter().fold(0, u64::max)
     }
 
     fn count_waiting_bytes(&self, proposed_bytes: u64) -> u64 {
@@ -92,6 +102,10 @@ pub struct Windows {
     settlement: StageWindow,
     pause_start_ms: Option<u64>,
     next_pause_ms: u64,
+    /// Since when [`STANDING_QUEUE_BYTES`] have waited.
+    queue_start_ms: Option<u64>,
+    /// What a replica's memory holds for `Settlement`. Beyond it, `Admission` stops.
+    pub max_settlement_bytes: u64,
 }
 
 impl Default for Windows {
@@ -103,6 +117,8 @@ impl Default for Windows {
             settlement: StageWindow::new(SETTLEMENT_PERIOD_MS, MIN_SETTLEMENT_BYTES),
             pause_start_ms: None,
             next_pause_ms: 0,
+            queue_start_ms: None,
+            max_settlement_bytes: u64::MAX,
         }
     }
 }
@@ -143,11 +159,20 @@ impl Windows {
         let applied_index = progress.majority.settlement.min(progress.serving_admission);
         self.committed.drain(..self.find_position(applied_index));
         let size = self.settlement.get_size();
-        let is_overloaded = queued_bytes > size / OVERLOAD_SETTLEMENT_DIVISOR;
-        let heavy_bytes = if is_overloaded { size / OVERLOAD_SETTLEMENT_DIVISOR } else { size };
+        self.queue_start_ms =
+            (queued_bytes >= STANDING_QUEUE_BYTES).then(|| self.queue_start_ms.unwrap_or(now_ms));
+        let is_overloaded = queued_bytes > size / OVERLOAD_SETTLEMENT_DIVISOR
+            || self.queue_start_ms.is_some_and(|start_ms| now_ms - start_ms >= STANDING_QUEUE_MS);
+        let period_bytes = (self.settlement.get_period_bytes())
+            .min(self.max_settlement_bytes / LIGHT_SETTLEMENT_PERIODS);
+        let light_bytes = size.max(period_bytes * LIGHT_SETTLEMENT_PERIODS) + LIGHT_RESERVE_BYTES;
+        let heavy_bytes = match is_overloaded {
+            true => size / OVERLOAD_SETTLEMENT_DIVISOR,
+            false => size.max(period_bytes * HEAVY_SETTLEMENT_PERIODS),
+        };
         let waiting_bytes = self.settlement.count_waiting_bytes(self.proposed.trades);
-        let allows_light_trades = self.admission.has_room(self.proposed.trades)
-            && waiting_bytes < size + LIGHT_RESERVE_BYTES;
+        let allows_light_trades =
+            self.admission.has_room(self.proposed.trades) && waiting_bytes < light_bytes;
         Credit {
             allows_light_trades,
             allows_trades: allows_light_trades
@@ -244,6 +269,29 @@ mod tests {
             let (rate, _) = run_flood([10_000, 50_000, slow_rate]);
             assert!(rate >= 9_800, "{rate}");
         }
+    }
+
+    /// Returns how long `Settlement` can stop, after a steady load, until heavy and light trades wait.
+    fn measure_stall_ms(mut windows: Windows, queued_bytes: u64) -> [u64; 2] {
+        let (mut progress, mut stall_ms) = (NetworkProgress::default(), [0; 2]);
+        for index in 1..=1_000 {
+            let sum = windows.record_proposal(EntryBytes { trades: ENTRY_BYTES, other: 0 });
+            windows.record_commit(Some(index), sum);
+            progress.majority = StageIndexes { admission: index, settlement: index.min(500) };
+            progress.serving_admission = index;
+            let credit = windows.compute_credit(&progress, queued_bytes, 10 * index);
+            stall_ms[0] += 10 * u64::from(index >= 500 && credit.allows_trades);
+            stall_ms[1] += 10 * u64::from(index >= 500 && credit.allows_light_trades);
+        }
+        stall_ms
+    }
+
+    #[test]
+    fn close_stops_only_heavy_trades_under_overload_or_what_exceeds_the_memory() {
+        assert_eq!(measure_stall_ms(Windows::default(), 0), [3_000, 4_110]);
+        assert_eq!(measure_stall_ms(Windows::default(), STANDING_QUEUE_BYTES), [250, 4_110]);
+        let windows = Windows { max_settlement_bytes: 200 * ENTRY_BYTES, ..Windows::default() };
+        assert_eq!(measure_stall_ms(windows, 0), [1_500, 2_110]);
     }
 
     #[test]

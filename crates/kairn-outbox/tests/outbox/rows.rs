@@ -34,7 +34,7 @@ fn create_release(known: &KnownTrade) -> Command {
 }
 
 #[test]
-fn backlog_of_matches_does_not_starve_older_new_trades() {
+fn backlog_of_matches_leaves_up_to_a_16th_of_the_stream_to_new_trades() {
     const MATCH_COUNT: u32 = 8 * limits::MAX_GROUP_TRADES as u32;
     let (mut network, mut alice, mut bob) = start_nodes(1 << 20, AgreementMode::Matched);
     bob.submit(build_rows(BOB, ALICE, 0..MATCH_COUNT));
@@ -45,8 +45,10 @@ fn backlog_of_matches_does_not_starve_older_new_trades() {
     alice.run(&mut network);
     assert!(new_trades.is_answered());
     let results = network.list_results(ALICE);
-    let last_index = results.iter().rposition(|(trade_id, _)| trade_id.is_some()).unwrap();
-    assert!(last_index < 3 * 8192, "the last new trade is row {last_index} of {}", results.len());
+    for rows in results[..MATCH_COUNT as usize].chunks(16_384) {
+        let new_count = rows.iter().filter(|(trade_id, _)| trade_id.is_some()).count();
+        assert!((512..=1_024).contains(&new_count), "{new_count} of 16,384 rows are new trades");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use kairn_coordinator::flow::{
 use kairn_gateway::BundledCommand;
 use kairn_http::{Hop, HopStats};
 use kairn_ledger::Admission;
-use kairn_protocol::{CommandStream, GatewayId, NodeEpoch, Principal};
+use kairn_protocol::{Command, CommandStream, GatewayId, NodeEpoch, Principal, SignedCommand};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::date::propose_date_before_trades;
-use crate::{node::Node, relay::compute_entry_interval};
+use crate::{node::Node, pipeline::count_backlog_trades, relay::compute_entry_interval};
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
 const ENTRY_BYTES: u64 = 128 << 10;
@@ -29,12 +29,14 @@ const ENTRY_BYTES: u64 = 128 << 10;
 const MIN_COMMAND_BYTES: u64 = 192;
 /// Estimates the trades of the groups that are not applied yet.
 const TYPICAL_TRADE_BYTES: u64 = 24;
+/// A row with an id of 52 characters is a little shorter.
+const LONG_ROW_BYTES: usize = 80;
 /// Signers below their fair share may exceed a batch's allowance by this fraction of its limit, so that
 /// they need not wait for the `Freeze` of a full batch to apply.
 const LIGHT_EXCESS_DIVISOR: u64 = 16;
-/// What a signer may save of its share: about that of a batch, so that it stays light while the batch's
-/// allowance and the close make the capacity vary.
-const SAVED_BYTES_PER_CORE: u64 = 1 << 20;
+/// What a signer may save of its share: about that of a batch, so that it stays light while a close
+/// lowers the capacity.
+const SAVED_ROWS_PER_CORE: u64 = 1 << 14;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -72,6 +74,7 @@ struct Queues {
 
 struct QueuedCommand {
     command: BundledCommand,
+    row_count: u64,
     arrival_number: u64,
     arrival_time: Instant,
 }
@@ -92,6 +95,20 @@ impl StreamItem for QueuedCommand {
         (command.is_tagged() && is_in_trade_stream == command.is_trade_group() && !is_claim)
             .then_some(command.sequence)
     }
+
+    fn count_rows(&self) -> u64 {
+        self.row_count
+    }
+}
+
+/// Returns what a command counts for in its signer's credit, also if its rows are invalid.
+fn count_rows(command: &SignedCommand) -> u64 {
+    let row_count = match command.is_trade_group().then(|| command.decode_command()) {
+        Some(Ok(Command::SubmitRows(group))) => group.iter_rows().count(),
+        Some(Ok(Command::SubmitTrades(group))) => group.iter_rows().count(),
+        _ => 0,
+    };
+    row_count.max(command.payload.len() / LONG_ROW_BYTES) as u64
 }
 
 /// An entry whose commit is awaited.
@@ -128,18 +145,19 @@ impl ProposalQueue {
         gateway: Option<GatewayId>,
         commands: impl IntoIterator<Item = BundledCommand>,
     ) {
+        let commands = Vec::from_iter(commands.into_iter().map(|it| (count_rows(&it.command), it)));
         let (queues, arrival_time) = (&mut *self.queues.lock(), Instant::now());
         queues.last_push = Some(arrival_time);
         queues.bundle_count += 1;
         let now_ms = queues.get_time_ms(arrival_time);
-        for item in commands {
+        for (row_count, item) in commands {
             let (command, lane_id) = (&item.command, (item.command.signer, gateway));
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
             queues.arrival_count += 1;
             let arrival_number = queues.arrival_count;
-            let queued = QueuedCommand { command: item, arrival_number, arrival_time };
+            let queued = QueuedCommand { command: item, row_count, arrival_number, arrival_time };
             queue.push(lane_id, queued, byte_count, now_ms);
         }
         self.wake_proposer(queues, arrival_time);
@@ -298,6 +316,7 @@ async fn propose_entries(
         max_interval: MAX_ENTRY_INTERVAL,
         backoff_percent: ENTRY_BACKOFF_PERCENT,
     });
+    windows.lock().max_settlement_bytes = count_backlog_trades(node) as u64 * TYPICAL_TRADE_BYTES;
     let (mut last_message, mut proposed_date) = (start, None);
     loop {
         queue.wait_for_entry().await;
@@ -305,7 +324,7 @@ async fn propose_entries(
         let progress = node.consensus.compute_network_progress();
         let queued_bytes = {
             let trades = &mut queue.queues.lock().trades;
-            trades.fair_queue.max_saved_bytes = SAVED_BYTES_PER_CORE * node.core_count as u64;
+            trades.fair_queue.max_saved_rows = SAVED_ROWS_PER_CORE * node.core_count as u64;
             trades.count_bytes()
         };
         let now_ms = start.elapsed().as_millis() as u64;

@@ -24,6 +24,11 @@ const BACKLOG_TRADES_PER_CORE: usize = 1 << 20;
 /// The memory of one waiting entry's commands, counted in trades.
 const ENTRY_COST_TRADES: usize = 128;
 
+/// Returns the trades that may wait for `Settlement`.
+pub(crate) fn count_backlog_trades(node: &Node) -> usize {
+    BACKLOG_TRADES_PER_CORE * node.core_count.min(8)
+}
+
 pub(super) struct AdmissionStage {
     node: Arc<Node>,
     trade_index: TradeIndex,
@@ -45,7 +50,7 @@ impl AdmissionStage {
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
         publish_all_streams(&node, &node.admission.lock());
-        let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
+        let backlog = Arc::new(Semaphore::new(count_backlog_trades(&node)));
         Self {
             node,
             trade_index,

@@ -23,12 +23,12 @@ use tokio::{
 };
 use tokio_stream::wrappers::ReceiverStream;
 
-pub(crate) use self::early_preparation::EarlyPreparation;
 use self::{
     admission::AdmissionStage,
     early_preparation::{EarlyEntry, prepare_appended_entries},
     settlement::SettlementStage,
 };
+pub(crate) use self::{admission::count_backlog_trades, early_preparation::EarlyPreparation};
 use crate::{
     ReplicaError, node::Node, relay::prepare_payloads, split::split_by_size, startup::Supervisor,
 };
