@@ -60,3 +60,37 @@ the rows, reading each listed row, and a hash table of nets that was then sorted
 | The statement that settles 7.1 million waiting trades, until it is verified; until it is booked | 716; 1,356 | 360; 864 |
 
 The second row did not improve, and its difference is within the noise. Most of it is the 60,000 transfers and balances, which every statement has.
+
+## The end of an outage
+
+`ledger_cost --workload dealer-default --outage-batches 60 --batches 63 --threads 4 --no-books`, seed 1, on shared cores. Batch 62 settles 7.5 of 7.6 million trades. The other members have little spare cash, so most of them run short.
+
+| Version | Close, ms | Settled value | Where the time went |
+|---|--:|--:|---|
+| Before | 4,229 | 31,195.2 billion | first touch of new pages 1,790; the serial removal 800; the flow on all 7.6 million trades 600, and 1,300 of those page faults |
+| The flow gets the blocked trades and a sample of the selected ones, of eight times their value | 2,586 | 31,186.3 | the serial removal 1,150; the flow 200 |
+| A short member ranks a sample of its purchases: 512, with 32 times its deficit | 2,422 | 31,184.8 | |
+| The same with 8 times its deficit | 1,776 | 31,179.8 | |
+
+The first guess was that the sample's minimum length mattered. Lengths of 32 to 1,024 made little difference, because a deficit of 3% of the purchases, times 32, is all of them. The old rule had ended a sample only on
+*new* harmless purchases, which an outage's batch hardly has. The price is 0.05% of the value, which rolls to the next batch.
+
+With the sample at every size, rows of the settled-share table moved by up to 0.014 points by count, and with 4 times the deficit by 0.05. So it applies only from 2^20 trades, and that table is unchanged.
+
+A hold of a trade in the closed batch made `Backlog::apply` run before `Settle`, which delayed that replica's statements by 15 to 45 ms. It no longer does if the trade settles. Its gain was not measured alone.
+
+## Gridlock with a backlog
+
+The close slows because it loads more waiting trades (235,000 in batch 70), and because each weight of a pair is another arc. `evaluate batches --workload gridlock --batches 70 --waits`, seed 1. The host's load was about 100, so the table has counts.
+
+| Option | The solver's operations, millions: batches 4-9; 61-70 | Settled value; count, % | Longest wait |
+|---|--:|--:|--:|
+| Before: weights of 3 bits | 35.1; 46.6 | 98.189; 98.479 | 5 |
+| Weights of 2 bits | 28.7; 42.1 | 98.189; 98.488 | 5 |
+| **Weights that are powers of two** | 24.5; 36.5 | 98.197; 98.585 | 4 |
+| Blocks of half the size in the simplex | 30.3; 42.7 | 98.189; 98.479 | 5 |
+| Blocks of twice the size | 37.7; 57.4 | 98.185; 98.479 | 5 |
+| Blaming securities for a dropped trade that lacks both assets | 34.8; 46.9 | 98.183; 98.475 | 5 |
+
+The last row tested the guess that undeliverable trades stay in the cash queues and are loaded for ever. They do not: it loaded as many. A quarter of the speculative loads for each new trade saved 2% of the loads.
+Smaller blocks were not kept, because they pick other optima and so move the settled-share table for a tenth of the solver's work.

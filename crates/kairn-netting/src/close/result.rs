@@ -48,6 +48,18 @@ pub struct ClosedShard {
     sorted_indexes: OnceLock<Vec<u32>>,
 }
 
+impl ClosedShard {
+    /// Like [`Close::find_change`], for a trade of this shard.
+    pub fn find_change(&self, number: TradeNumber) -> Option<&TradeChange> {
+        let get_number = |index: &u32| self.trade_changes[*index as usize].number;
+        let indexes = self.sorted_indexes.get_or_init(|| {
+            (0..self.trade_changes.len() as u32).sorted_by_cached_key(get_number).collect()
+        });
+        let offset = indexes.binary_search_by_key(&number, get_number).ok()?;
+        Some(&self.trade_changes[indexes[offset] as usize])
+    }
+}
+
 /// The outcome of a batch. Every debit in it is covered, and each asset's transfers sum to zero.
 /// A new trade settles unless it was withdrawn or a [`TradeChange`] names it.
 #[derive(Debug)]
@@ -64,16 +76,7 @@ pub struct Close {
 impl Close {
     /// Returns the change of the trade with `number`, if it has one.
     pub fn find_change(&self, number: TradeNumber) -> Option<&TradeChange> {
-        self.shards.iter().find_map(|ClosedShard { trade_changes, sorted_indexes, .. }| {
-            let get_number = |index: &u32| trade_changes[*index as usize].number;
-            let indexes = sorted_indexes.get_or_init(|| {
-                (0..trade_changes.len() as u32).sorted_by_cached_key(get_number).collect()
-            });
-            Some(
-                &trade_changes
-                    [indexes[indexes.binary_search_by_key(&number, get_number).ok()?] as usize],
-            )
-        })
+        self.shards.iter().find_map(|shard| shard.find_change(number))
     }
 
     /// Returns the counterparty and the amount of each trade of [`Self::iter_settled`], by submitter.

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use kairn_protocol::prefetch_line;
+
 use super::{
     items::{AMPLE_POSITION, Item},
     simplex::{Arc, Flow, solve_flow},
@@ -29,6 +31,7 @@ const CAPACITY_MARGIN: i64 = 2;
 /// The most rounds that are repeated because their items could not remove every shortfall.
 const MAX_RETRY_COUNT: u32 = 16;
 const NO_ARC: u32 = u32::MAX;
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The arcs of one round. The selected items of an arc group form an arc from the buyer to the seller,
 /// and its other items form an arc back, with the negated cost.
@@ -153,6 +156,13 @@ impl Solver {
         self.budget.add_operations(2 * window.len() + copied_count / 8);
         let mut deferred = Vec::new();
         for index in window {
+            if let Some(later) = self.items.get(index + PREFETCH_DISTANCE) {
+                let position = later.get_charged_position() * size_of::<i64>();
+                prefetch_line(&self.securities_slacks, position);
+                prefetch_line(&network.unreserved, position);
+                let group = self.arc_groups.indexes[index + PREFETCH_DISTANCE] as usize;
+                prefetch_line(&network.arc_indexes, group * size_of::<[u32; 2]>());
+            }
             let item = &self.items[index];
             let position = item.get_charged_position();
             if item.is_fixed || self.securities_slacks[position] < item.quantity {

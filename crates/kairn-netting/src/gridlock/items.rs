@@ -13,8 +13,6 @@ pub(super) const AMPLE_POSITION: u32 = 0;
 /// The cost of dropping one unit of value of weight 1.
 const COST_PER_WEIGHT: u16 = 16;
 pub(super) const MAX_COST: u16 = COST_PER_WEIGHT * u8::MAX as u16;
-/// Weights are rounded down to this many significant bits, which bounds the arcs of a pair.
-const WEIGHT_BITS: u32 = 3;
 /// Amounts that agree in this many bits after the highest are of one size class.
 const SIZE_CLASS_BITS: u32 = 5;
 const SIZE_CLASS_COUNT: usize = 64 << SIZE_CLASS_BITS;
@@ -123,11 +121,10 @@ fn compute_size_limit(candidates: &[Candidate]) -> u64 {
     1 << fitting_widths.count()
 }
 
+/// Weights are rounded down to a power of two, which bounds the arcs of a pair.
 #[inline]
 fn get_cost(candidate: &Candidate) -> u16 {
-    let weight = u16::from(candidate.weight.max(1));
-    let shift = (weight.ilog2() + 1).saturating_sub(WEIGHT_BITS);
-    COST_PER_WEIGHT * (weight >> shift << shift)
+    COST_PER_WEIGHT << candidate.weight.max(1).ilog2()
 }
 
 #[inline]

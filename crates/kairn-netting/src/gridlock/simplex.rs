@@ -6,6 +6,8 @@
 //! strongly feasible, so degenerate pivots cannot cycle. The entering arc is found by block search.
 //! See Ahuja, Magnanti and Orlin, *Network Flows*, chapter 11.
 
+use kairn_protocol::limits::MAX_MEMBERS;
+
 use super::budget::Budget;
 
 /// Above the cost of any path: `MAX_MEMBERS` arcs that each cost less than 2^12.
@@ -14,6 +16,7 @@ const SHORTFALL_COST: i32 = 1 << 24;
 const BLOCK_SIZE_DIVISOR: usize = 2;
 const MIN_BLOCK_SIZE: usize = 8;
 const NO_NODE: u16 = u16::MAX;
+const PRICE_COUNT: usize = (MAX_MEMBERS + 1).next_power_of_two();
 
 /// Each unit of flow raises the slack of `tail` by 1, and lowers that of `head` by 1.
 #[derive(Clone, Copy, Debug)]
@@ -58,8 +61,7 @@ pub(super) fn solve_flow(
     let mut amounts = Vec::from_iter(simplex.states.iter().map(ArcState::get_original_flow));
     let shortfalls = amounts[arcs.len()..].iter().skip(1).step_by(2).copied().collect();
     amounts.truncate(arcs.len());
-    simplex.prices.truncate(slacks.len());
-    Some(Flow { amounts, shortfalls, prices: simplex.prices })
+    Some(Flow { amounts, shortfalls, prices: simplex.prices[..slacks.len()].to_vec() })
 }
 
 struct ArcState {
@@ -91,7 +93,7 @@ struct Simplex {
     arcs: Vec<Arc>,
     states: Vec<ArcState>,
     nodes: Vec<Node>,
-    prices: Vec<i32>,
+    prices: Box<[i32; PRICE_COUNT]>,
     block_size: usize,
     next_block: usize,
     /// The tree arcs of a pivot's cycle, and whether the cycle follows their direction.
@@ -114,7 +116,7 @@ impl Simplex {
             arcs: Vec::with_capacity(arc_count),
             states: Vec::with_capacity(arc_count),
             nodes: vec![leaf; slacks.len() + 1],
-            prices: vec![0; slacks.len() + 1],
+            prices: Box::new([0; PRICE_COUNT]),
             block_size: arc_count.isqrt() / BLOCK_SIZE_DIVISOR + MIN_BLOCK_SIZE,
             next_block: 0,
             cycle: Vec::new(),
@@ -135,7 +137,9 @@ impl Simplex {
 
     /// Returns the arc that saves most per unit of flow, in the next block where any saves something.
     fn find_entering_arc(&mut self, budget: &mut Budget) -> Option<(usize, i32)> {
-        let get_price = |node: u16| i64::from(self.prices[usize::from(node)]);
+        // The remainder removes the bounds checks, and no sum of prices comes near an overflow.
+        let prices = &*self.prices;
+        let get_price = |node: u16| prices[usize::from(node) % PRICE_COUNT];
         let mut scanned_count = 0;
         while scanned_count < self.arcs.len() {
             let start = self.next_block;
@@ -144,9 +148,10 @@ impl Simplex {
             scanned_count += end - start;
             budget.add_operations(end - start);
             // The gain is above the offset in one integer, so that the search has no branch.
-            let best = (0u32..).zip(&self.arcs[start..end]).fold(0, |best, (offset, arc)| {
-                let gain = get_price(arc.tail) - get_price(arc.head) - i64::from(arc.cost);
-                best.max((gain << 32) | i64::from(!offset))
+            let best = self.arcs[start..end].iter().enumerate().fold(0, |best, (offset, arc)| {
+                let gain =
+                    get_price(arc.tail).wrapping_sub(get_price(arc.head)).wrapping_sub(arc.cost);
+                best.max((i64::from(gain) << 32) | i64::from(!(offset as u32)))
             });
             if best >> 32 > 0 {
                 return Some((start + !(best as u32) as usize, (best >> 32) as i32));

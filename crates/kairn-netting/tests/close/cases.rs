@@ -3,11 +3,12 @@
 use kairn_netting::{
     Parallelism,
     close::{
-        Backlog, Blocker, EligibleTrade, InvalidDecision, InvalidSnapshot, OVERDUE_BATCHES,
-        adopt_decision, close_covered_batch, compute_cash_calls, get_shard,
+        Backlog, Blocker, Collector, EligibleTrade, Funding, InvalidDecision, InvalidSnapshot,
+        OVERDUE_BATCHES, adopt_decision, close_batch, close_covered_batch, compute_cash_calls,
+        get_shard,
     },
 };
-use kairn_protocol::{AssetId, BatchId, MemberId, limits::MAX_AMOUNT};
+use kairn_protocol::{AssetId, BatchId, MemberId, Trade, TradeNumber, limits::MAX_AMOUNT};
 
 use crate::network::Network;
 
@@ -422,5 +423,53 @@ fn snapshot_without_one_of_its_pages_is_refused() {
     assert_eq!(
         Backlog::restore(snapshot, Parallelism::Sequential).err(),
         Some(InvalidSnapshot::PageList)
+    );
+}
+
+/// In a ring, each member buys 0.4% more from the next than the one before buys from it.
+#[test]
+fn batch_of_over_a_million_trades_is_resolved_from_samples_on_any_threads() {
+    const RING_LENGTH: u16 = 8;
+    const BASE_COUNT: u32 = 132_000;
+    let (mut collector, mut trade_count) = (Collector::default(), 0);
+    for buyer in 0..RING_LENGTH {
+        for _ in 0..BASE_COUNT + BASE_COUNT * u32::from(buyer) / 250 {
+            let trade = Trade {
+                number: TradeNumber::new(BatchId::FIRST, trade_count),
+                quantity: 1,
+                amount: 1 + u64::from(trade_count % 100),
+                instrument: AssetId(1 + trade_count % 641),
+                buyer: MemberId(buyer),
+                seller: MemberId((buyer + 1) % RING_LENGTH),
+            };
+            collector.add(EligibleTrade {
+                trade,
+                age: BatchId::FIRST,
+                is_submitted_by_buyer: false,
+            });
+            trade_count += 1;
+        }
+    }
+    // One more member has all the cash and no trade, so the deficits alone do not show a gridlock.
+    let cover = |member: MemberId, asset| {
+        if asset == AssetId::CASH && member.0 < RING_LENGTH { 100 } else { 1 << 40 }
+    };
+    let is_authorised = [true; RING_LENGTH as usize + 1];
+    let funding =
+        Funding { cover: &cover, is_authorised: &is_authorised, is_readmission_enabled: true };
+    let batch = collector.freeze(BatchId::FIRST, is_authorised.len(), Parallelism::CurrentPool);
+    let [close, parallel_close] = [Parallelism::Sequential, Parallelism::CurrentPool]
+        .map(|it| close_batch(&batch, &Backlog::default(), &funding, None, it, &mut |_| ()));
+    assert!(close.decision == parallel_close.decision, "the decision depends on the threads");
+
+    let work = close.decision.work;
+    assert!(!work.is_unfinished);
+    assert!((1..u64::from(trade_count) * 2 / 3).contains(&work.gridlock_trade_count), "{work:?}");
+    // Member 0 buys the least, and no other can buy more than that and the ring's cash.
+    let base_value = u128::from(BASE_COUNT) * 101 / 2;
+    assert!(
+        close.counts.settled_value >= u128::from(RING_LENGTH) * base_value,
+        "{:?}",
+        close.counts
     );
 }

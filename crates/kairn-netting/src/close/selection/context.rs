@@ -43,6 +43,8 @@ pub(in crate::close) struct Context<'a> {
     pub(super) expected_cash_slacks: Vec<i128>,
     /// Whether it is a survivor, and has a waiting trade with another one.
     pub(super) has_locked_waiting: Vec<bool>,
+    /// The number of trades in `batch`.
+    pub(super) new_count: usize,
     /// The age of the batch's own trades.
     pub(super) batch_age: u32,
     /// The mean amount of the new and the waiting trades, and at least 1.
@@ -87,6 +89,7 @@ impl<'a> Context<'a> {
             locked_cash_nets: exclusion.cash_nets.clone(),
             has_locked_waiting,
             expected_cash_slacks,
+            new_count: batch.count_trades(),
             batch_age: convert_to_age(batch.batch_id()),
             mean_amount: mean_amount.max(1) as u64,
             is_backlog_small: backlog.count_trades() <= MAX_SMALL_BACKLOG_TRADES,

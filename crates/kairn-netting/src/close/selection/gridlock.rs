@@ -22,6 +22,11 @@ const MIN_LOSS_DIVISOR: i128 = 400;
 /// and the members that ran short have this part of its sales.
 const MIN_SHORT_SALES_DIVISOR: i128 = 3;
 
+/// Of more selected items than this, the flow may get only a sample. The others stay selected.
+const MIN_SAMPLE_COUNT: u64 = 1 << 19;
+/// The sample has at least this many times the value that waits for cash.
+const SAMPLE_VALUE_MULTIPLE: i128 = 8;
+
 /// With fewer new trades than this, the removal always runs first.
 const MIN_EVIDENT_TRADES: usize = 1 << 15;
 
@@ -54,22 +59,32 @@ impl Solver<'_, '_> {
         self.context.is_widespread(|member| self.get_lists(get_cash_slot(member)).has_all_debits)
     }
 
-    /// `old_slacks` are those of cash before any purchase was dropped.
-    pub fn has_lost_much(&self, old_slacks: &[i128]) -> bool {
-        let (mut value, mut loss) = (0, old_slacks.iter().map(|slack| 0.min(*slack)).sum::<i128>());
-        for shard in &*self.shards {
+    /// Returns `None` if the covered selection has lost little more than the deficits in `old_slacks`, which are
+    /// those before any purchase was dropped. Otherwise the flow gets one selected item in the returned number.
+    pub fn choose_sample_step(&self, old_slacks: &[i128], parallelism: Parallelism) -> Option<u32> {
+        let sums = parallelism.map(&*self.shards, |shard| {
+            let (mut value, mut blocked_value) = (0, 0);
             for (item, state) in shard.frozen.items.iter().chain(&shard.loaded).zip(&shard.states) {
                 value += i128::from(item.amount);
-                loss +=
+                blocked_value +=
                     if *state == State::Blocked(Blocker::Cash) { item.amount.into() } else { 0 };
             }
-        }
-        loss * MIN_LOSS_DIVISOR > value
+            (value, blocked_value)
+        });
+        let (value, blocked_value) =
+            sums.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let loss = blocked_value + old_slacks.iter().map(|slack| 0.min(*slack)).sum::<i128>();
+        (loss * MIN_LOSS_DIVISOR > value).then(|| {
+            let max_step = value / (SAMPLE_VALUE_MULTIPLE * blocked_value);
+            max_step.min((self.count_items() / MIN_SAMPLE_COUNT).into()).max(1) as u32
+        })
     }
 
-    /// Replaces the selection with the flow's, if that is better. If a slot is still short, the flow is
-    /// compared with the locked items alone. Returns the numbers of candidates and of operations.
-    pub fn solve_flow(&mut self, is_covered: bool, parallelism: Parallelism) -> (u64, u64) {
+    /// Replaces the selection with the flow's, if that is better. `sample_step` is that of
+    /// [`Self::choose_sample_step`], or `None` if a slot is still short. The flow is then compared with the
+    /// locked items alone. Returns the numbers of candidates and of operations.
+    pub fn solve_flow(&mut self, sample_step: Option<u32>, parallelism: Parallelism) -> (u64, u64) {
+        let (is_covered, step) = (sample_step.is_some(), sample_step.unwrap_or(1));
         let context = self.context;
         let slot_starts = self.shards.iter().scan(0, |start, shard| {
             Some(std::mem::replace(start, *start + shard.table.slots.len() as u32))
@@ -78,11 +93,14 @@ impl Solver<'_, '_> {
         let parts = parallelism.map(inputs, |(shard, slot_start)| {
             let mut slacks: Vec<_> = shard.table.slots.iter().map(|slot| slot.slack).collect();
             let mut cash_changes = vec![0; context.roles.len()];
+            let capacity = shard.states.len() / step as usize;
             let (mut candidates, mut indexes) =
-                (Vec::with_capacity(shard.states.len()), Vec::with_capacity(shard.states.len()));
+                (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
             let items = shard.frozen.items.iter().chain(&shard.loaded).zip(&shard.states);
-            for ((item, state), index) in items.zip(0..) {
-                if !matches!(state, State::Selected | State::Blocked(_)) {
+            for ((item, state), index) in items.zip(0u32..) {
+                let is_sampled =
+                    *state == State::Selected && (step == 1 || index.is_multiple_of(step));
+                if !is_sampled && !matches!(state, State::Blocked(_)) {
                     continue;
                 }
                 if *state == State::Selected && !is_covered {
@@ -134,7 +152,8 @@ impl Solver<'_, '_> {
             }
         }
         // Completion corrects the blocker of a trade whose buyer can pay.
-        for id in dropped {
+        for (index, &id) in dropped.iter().enumerate() {
+            self.prefetch_ahead(&dropped[index..]);
             self.drop_item(
                 id,
                 State::Blocked(if self.get_item(id).amount > 0 {

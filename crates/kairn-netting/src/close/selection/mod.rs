@@ -108,9 +108,12 @@ pub(super) fn select_trades(
     on_step(Step::Cash);
 
     let mut work = Work::default();
-    if !is_covered || solver.is_shortage_widespread() && solver.has_lost_much(&old_slacks) {
+    let sample_step = (is_covered && solver.is_shortage_widespread())
+        .then(|| solver.choose_sample_step(&old_slacks, parallelism))
+        .flatten();
+    if !is_covered || sample_step.is_some() {
         (work.gridlock_trade_count, work.gridlock_operations) =
-            solver.solve_flow(is_covered, parallelism);
+            solver.solve_flow(sample_step, parallelism);
         solver.complete_selection();
     }
     on_step(Step::Gridlock);

@@ -37,6 +37,12 @@ const DROP_VISITS: u64 = 4;
 /// and they cover its deficit `SAMPLE_DEFICIT_MULTIPLE` times.
 const MIN_SAMPLE_COUNT: usize = 64;
 const SAMPLE_DEFICIT_MULTIPLE: i128 = 4;
+/// From this many trades in a batch, as at an opening or after a long outage, the serial removal ranks less
+/// carefully. A slot stops at `LARGE_SAMPLE_COUNT` debits of any kind, once they cover its deficit
+/// `LARGE_SAMPLE_DEFICIT_MULTIPLE` times, and no buyer's sales are read.
+const MIN_LARGE_BATCH_TRADES: usize = 1 << 20;
+const LARGE_SAMPLE_COUNT: usize = 512;
+const LARGE_SAMPLE_DEFICIT_MULTIPLE: i128 = 8;
 /// A missing receipt of securities costs several times its value: the buyer drops a whole sale.
 const SECURITIES_DAMAGE_WEIGHT: u128 = 3;
 /// If the buyer has at most this many sales, the damage depends on the one that it would drop.
@@ -157,6 +163,11 @@ impl Solver<'_, '_> {
         }
     }
 
+    #[inline]
+    fn is_large_serial_step(&self) -> bool {
+        self.is_cash_limited && self.context.new_count >= MIN_LARGE_BATCH_TRADES
+    }
+
     /// Sets `candidates` to the droppable debits of `slot`: all of them, or a sufficient sample.
     /// Returns the sum and the maximum of their sizes.
     fn sample_debits(&mut self, slot: SlotId, candidates: &mut Vec<ItemId>) -> (i128, i128) {
@@ -165,6 +176,7 @@ impl Solver<'_, '_> {
         // Varying the start spreads a slot's repeated samples over all its debits.
         let start = (self.visits % debit_count as u64) as usize;
         let (mut harmless_count, mut harmless_relief, mut debit_sum, mut max_debit) = (0, 0, 0, 0);
+        let (is_large, mut relief) = (self.is_large_serial_step(), 0);
         for offset in (start..debit_count).chain(0..start) {
             self.visits += 1;
             if slot.is_cash() && (offset == start || offset.is_multiple_of(PREFETCH_COUNT)) {
@@ -193,8 +205,12 @@ impl Solver<'_, '_> {
                 & (item.age == self.context.batch_age);
             harmless_count += usize::from(is_harmless);
             harmless_relief += if is_harmless { deficit.min(debit) } else { 0 };
+            relief += deficit.min(debit);
             if harmless_count >= MIN_SAMPLE_COUNT
                 && harmless_relief >= SAMPLE_DEFICIT_MULTIPLE * deficit
+                || is_large
+                    && candidates.len() >= LARGE_SAMPLE_COUNT
+                    && relief >= LARGE_SAMPLE_DEFICIT_MULTIPLE * deficit
             {
                 break;
             }
@@ -286,7 +302,7 @@ impl Solver<'_, '_> {
 
     /// Returns the least value of a sale of at least `quantity` that `slot` could drop, if it has few sales.
     fn find_cheapest_sale(&self, slot: SlotId, quantity: u64) -> Option<u64> {
-        if self.count_debits(slot) > MAX_LOOKAHEAD_COUNT {
+        if self.is_large_serial_step() || self.count_debits(slot) > MAX_LOOKAHEAD_COUNT {
             return None;
         }
         let sales = self.iter_debit_items(slot).filter(|id| self.get_state(*id) == State::Selected);

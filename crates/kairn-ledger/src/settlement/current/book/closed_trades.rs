@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kairn_netting::{
     Parallelism,
-    close::{Close, FrozenBatch, TradeChange},
+    close::{Close, FrozenBatch, TradeChange, get_shard},
 };
 use kairn_protocol::{AssetId, MemberId, TradeNumber};
 
@@ -32,6 +32,14 @@ struct UnappliedChanges {
 }
 
 impl ClosedTrades {
+    /// Returns whether the trade joined this batch, and settles in it.
+    pub fn is_settling(&self, number: TradeNumber) -> bool {
+        self.trades.find_locator(number).is_some_and(|locator| {
+            let shard = get_shard(locator.to_search_key(number).instrument);
+            self.close.shards[shard].find_change(number).is_none()
+        })
+    }
+
     /// Returns the buyer and the seller of a trade that was in the batch, or that the close changed.
     pub fn find_parties(&self, number: TradeNumber) -> Option<[MemberId; 2]> {
         let parties = self.trades.find_locator(number).map(|it| [it.buyer, it.seller]);

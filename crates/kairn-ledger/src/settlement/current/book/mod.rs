@@ -309,6 +309,10 @@ impl Book {
             self.frozen.iter().find_map(|(trades, batch)| batch.find_trade(&find_key(trades)?))
         });
         let eligible = eligible.or_else(|| {
+            // A hold that is too late would otherwise delay the statements by the update.
+            if self.closed.as_ref().is_some_and(|closed| closed.is_settling(number)) {
+                return None;
+            }
             self.update_backlog();
             self.backlog.find_trade(number).map(|(eligible, _)| eligible)
         });
