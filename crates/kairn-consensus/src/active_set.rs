@@ -33,6 +33,8 @@ pub(crate) async fn measure_silence(node: &Node) -> Result<(), FatalError> {
 pub(crate) async fn adapt_active_set(node: &Node, raft: &Raft) -> Result<(), FatalError> {
     loop {
         sleep(CHECK_INTERVAL).await;
+        let committed = read_metrics(raft)?.committed_membership_config;
+        node.log.update_reduction(from_raft_membership(committed.membership()).is_reduced())?;
         // The operator's change restores every voter first, and must not be undone meanwhile.
         let Ok(_guard) = node.membership_lock.try_lock() else { continue };
         loop {

@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use kairn_coordinator::{active_set::list_inactive_replicas, rejoin::LogId};
+use kairn_coordinator::{
+    active_set::{ActiveSet, list_inactive_replicas},
+    rejoin::LogId,
+};
 use kairn_protocol::{DecodeError, LogIndex, ReplicaId, decode_next, encode};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +31,10 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn collect_voters(&self) -> BTreeSet<ReplicaId> {
         self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    pub fn is_reduced(&self) -> bool {
+        ActiveSet::find_reduced(&self.voter_sets).is_some()
     }
 
     pub fn list_inactive_voters(&self) -> BTreeSet<ReplicaId> {

@@ -1,4 +1,4 @@
-//! The I/O around [`kairn_coordinator::rejoin`]: polls, the request to a leader, and the log copy.
+//! The I/O around [`kairn_coordinator::rejoin`]: polls, and the request to a leader.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,21 +9,20 @@ use std::{
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_coordinator::{
     promotion::{find_promoted_voters, has_remaining_majority},
-    rejoin::{Blocker, Floors, LogId, PollOutcome, Report},
+    rejoin::{Blocker, Floors, PollOutcome, Report},
 };
 use kairn_protocol::ReplicaId;
 use tokio::time::{Instant, sleep};
-use tonic::Status;
 
 use crate::{
-    entry::{Entry, PAGE_BYTES, get_next_index},
+    entry::Entry,
     error::FatalError,
     forced_promotion::promote_learners,
+    log_copy::copy_log,
     node::Node,
     poll::{build_report, request_report},
     raft::{Raft, wait_for_raft_error},
-    transport::{Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT},
-    wire::{self, CopyContents, CopyPage, Envelope},
+    transport::ControlMethod,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,9 +48,7 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
         }
         if let Some(source) = outcome.copy_source {
             set_blocker(node, format!("copying the log from replica {source}"));
-            if let Err(error) = copy_log(node, source).await? {
-                tracing::warn!(%source, %error, "cannot copy the log");
-            }
+            copy_log(node, source, |log_id| node.rejoin.lock().reaches_log_floor(log_id)).await?;
         }
         if node.rejoin.lock().has_accepted_loss() {
             prepare_new_epoch(node).await?;
@@ -261,90 +258,4 @@ impl<'a> Poller<'a> {
         });
         future::join_all(polls).await.into_iter().flatten().collect()
     }
-}
-
-/// Copies from `source` until the log reaches its floor. Raft must be stopped. The inner error is
-/// the source's failure, after which the log is still valid.
-async fn copy_log(node: &Node, source: ReplicaId) -> Result<Result<(), Status>, FatalError> {
-    loop {
-        let own_report = build_report(node);
-        if node.rejoin.lock().reaches_log_floor(own_report.last_log_id) {
-            return Ok(Ok(()));
-        }
-        match fetch_copy_step(node, source, &own_report).await {
-            Ok(CopyStep::Append { previous, entries }) => {
-                node.log.truncate_after(previous).await?;
-                node.log.append_durably(entries).await?;
-            }
-            Ok(CopyStep::SkipTo(log_id)) => node.log.reconcile_with_snapshot(log_id).await?,
-            Err(status) => return Ok(Err(status)),
-        }
-    }
-}
-
-enum CopyStep {
-    Append {
-        previous: Option<LogId>,
-        entries: Vec<Entry>,
-    },
-    /// The owner has installed a snapshot at this entry.
-    SkipTo(LogId),
-}
-
-async fn fetch_copy_step(
-    node: &Node,
-    source: ReplicaId,
-    own_report: &Report,
-) -> Result<CopyStep, Status> {
-    let request = Envelope::from_header(&node.log.lock_view().list_ballot_ends());
-    let send_request = |mut client: Client| async move { client.copy_log(request).await };
-    let reply =
-        node.transport.call(source, ConnectionKind::Bulk, PAGE_TIMEOUT, send_request).await?;
-    let CopyPage { source_log_id, contents } = reply.decode_header()?;
-    let create_error = || Status::aborted(format!("cannot copy from a log at {source_log_id:?}"));
-    if !source_log_id.is_some_and(|log_id| node.rejoin.lock().may_copy(own_report, log_id)) {
-        return Err(create_error());
-    }
-    match contents {
-        CopyContents::Entries { previous, entries } => {
-            let entries = wire::join_entries(previous, own_report.vote, entries, reply.payloads)?;
-            let delivered = node.delivery.get_delivered().await.map(|point| point.log_id);
-            let is_shared = previous.is_none_or(|log_id| node.log.lock_view().contains(log_id));
-            let is_valid = is_shared && previous >= delivered && !entries.is_empty();
-            is_valid.then_some(CopyStep::Append { previous, entries }).ok_or_else(create_error)
-        }
-        CopyContents::Snapshot(snapshot) => {
-            let log_id = snapshot.point.log_id;
-            if node.log.lock_view().contains(log_id) {
-                return Err(create_error());
-            }
-            let result = node.install_snapshot(snapshot, source).await;
-            result
-                .map(|()| CopyStep::SkipTo(log_id))
-                .map_err(|error| Status::aborted(error.to_string()))
-        }
-    }
-}
-
-/// Returns the next [`CopyPage`] for a log whose ballots end at `ballot_ends`.
-pub(crate) async fn read_copy_page(node: &Node, ballot_ends: &[LogId]) -> io::Result<Envelope> {
-    let (source_log_id, previous, range) = {
-        let view = node.log.lock_view();
-        (view.get_last(), view.find_common_log_id(ballot_ends), view.get_range())
-    };
-    let start_index = get_next_index(previous);
-    let (contents, payloads) = match node.delivery.get_published() {
-        Some(snapshot) if start_index < range.start => {
-            (CopyContents::Snapshot(snapshot), Vec::new())
-        }
-        _ => {
-            let entries = node.log.read_page(start_index..range.end, PAGE_BYTES).await?;
-            if !source_log_id.is_some_and(|log_id| node.log.lock_view().contains(log_id)) {
-                return Err(io::Error::other("the log was truncated during the read"));
-            }
-            let (entries, payloads) = wire::split_entries(entries);
-            (CopyContents::Entries { previous, entries }, payloads)
-        }
-    };
-    Ok(Envelope::from_parts(&CopyPage { source_log_id, contents }, payloads))
 }

@@ -23,13 +23,13 @@ use crate::{
     error::FatalError,
     failover::{self, StreamWatch},
     fence::{Claim, EncodedVector},
+    log_copy::read_copy_page,
     node::Node,
     output::SnapshotPoint,
     poll::{answer_poll, start_verification},
     raft::{Raft, read_metrics},
     raft_types::*,
     reads::ReadScope,
-    rejoin,
     wire::{
         self, Envelope,
         proto::{PollReply, PollRequest, raft_server},
@@ -367,7 +367,7 @@ impl raft_server::Raft for Service {
             return Err(to_refusal(format!("replica {} is not in the membership", call.caller)));
         }
         let ballot_ends: Vec<LogId> = call.message.decode_header()?;
-        call.reply(rejoin::read_copy_page(&call.node, &ballot_ends).await.map_err(to_refusal)?)
+        call.reply(read_copy_page(&call.node, &ballot_ends).await.map_err(to_refusal)?)
     }
 }
 

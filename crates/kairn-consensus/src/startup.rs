@@ -28,8 +28,11 @@ use crate::{
     maintenance,
     node::Node,
     output::{Output, SnapshotPoint},
-    placement, poll, proposals, reads, rejoin,
+    placement, poll, proposals,
+    raft::Raft,
+    reads, rejoin,
     reports::Reports,
+    stale_log,
     status::Status,
     status_publisher,
     transport::{Peers, Transport},
@@ -136,19 +139,34 @@ impl Node {
         if self.is_sole_voter() {
             tokio::time::sleep(self.config.sole_voter_delay).await;
         }
-        let raft = rejoin::rejoin_cluster(self).await?;
+        let mut raft = rejoin::rejoin_cluster(self).await?;
+        loop {
+            let better_log = tokio::select! {
+                biased;
+                result = self.serve(&raft) => return result,
+                better_log = stale_log::wait_for_better_log(self) => better_log,
+            };
+            self.campaign_limit.set_max_term(None);
+            self.status.send_modify(|status| status.has_majority = false);
+            self.stop_raft().await;
+            stale_log::copy_better_log(self, better_log).await?;
+            raft = self.start_raft().await?;
+        }
+    }
+
+    async fn serve(&self, raft: &Raft) -> Result<(), FatalError> {
         raft.runtime_config().elect(true);
         tokio::try_join!(
             biased;
-            status_publisher::publish_status(self, &raft),
-            failover::elect_after_leader_loss(self, &raft),
-            poll::poll_voters_during_silence(self, &raft),
-            failover::hand_over_if_disk_is_slow(self, &raft),
+            status_publisher::publish_status(self, raft),
+            failover::elect_after_leader_loss(self, raft),
+            poll::poll_voters_during_silence(self, raft),
+            failover::hand_over_if_disk_is_slow(self, raft),
             watchdog::hand_over_if_stalled(self),
-            placement::hand_over_if_distant(self, &raft),
+            placement::hand_over_if_distant(self, raft),
             active_set::measure_silence(self),
-            active_set::adapt_active_set(self, &raft),
-            maintenance::compact_log(self, &raft),
+            active_set::adapt_active_set(self, raft),
+            maintenance::compact_log(self, raft),
         )?;
         Ok(())
     }

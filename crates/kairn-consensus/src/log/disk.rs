@@ -18,6 +18,9 @@ use crate::{
 };
 
 const METADATA_FORMAT: Format = Format { magic: *b"KAIRNRFT", version: 1 };
+/// The same contents, while the active set is reduced. Release 0.6.0 refuses to start on it, because as leader it would
+/// restore all voters with one entry, which can lose commits.
+const REDUCED_METADATA_FORMAT: Format = Format { version: 2, ..METADATA_FORMAT };
 const METADATA_FILE_NAME: &str = "metadata";
 /// Exists from the operator's permission to lose a majority until the replica next rejoins.
 pub(crate) const PERMISSION_FILE_NAME: &str = "allow-lost-majority";
@@ -32,9 +35,31 @@ pub(crate) struct Metadata {
     pub is_vote_committed: bool,
     pub purged: Option<LogId>,
     pub has_lost_disk: bool,
+    /// See [`REDUCED_METADATA_FORMAT`].
+    #[serde(skip)]
+    pub is_reduced: bool,
 }
 
 impl Metadata {
+    fn read_file(
+        environment: &Environment,
+        directory: &Path,
+    ) -> Result<Option<Self>, StorageError> {
+        let path = directory.join(METADATA_FILE_NAME);
+        match read_value(environment, &path, METADATA_FORMAT) {
+            Err(StorageError::UnsupportedVersion { .. }) => {
+                let metadata = read_value(environment, &path, REDUCED_METADATA_FORMAT)?;
+                Ok(metadata.map(|metadata| Self { is_reduced: true, ..metadata }))
+            }
+            result => result,
+        }
+    }
+
+    fn write_file(&self, environment: &Environment, directory: &Path) -> Result<(), StorageError> {
+        let format = if self.is_reduced { REDUCED_METADATA_FORMAT } else { METADATA_FORMAT };
+        write_value(environment, &directory.join(METADATA_FILE_NAME), format, self)
+    }
+
     pub fn has_abandoned_log(&self) -> bool {
         self.generation > 1
     }
@@ -63,13 +88,9 @@ impl Disk {
         restored: Option<LogId>,
     ) -> Result<(Self, LogView), StorageError> {
         environment.file_system.create_directory(&config.directory)?;
-        let metadata_path = config.directory.join(METADATA_FILE_NAME);
-        let result =
-            read_value(environment, &metadata_path, METADATA_FORMAT).and_then(|metadata| {
-                metadata
-                    .map(|metadata| Self::load(environment, config, metadata, restored))
-                    .transpose()
-            });
+        let result = Metadata::read_file(environment, &config.directory).and_then(|metadata| {
+            metadata.map(|metadata| Self::load(environment, config, metadata, restored)).transpose()
+        });
         match result {
             Ok(Some(opened)) => return Ok(opened),
             Ok(None) => {}
@@ -80,7 +101,7 @@ impl Disk {
         }
         let generation = remove_abandoned_logs(environment, &config.directory)? + 1;
         let metadata = Metadata { generation, has_lost_disk: true, ..Metadata::default() };
-        write_value(environment, &metadata_path, METADATA_FORMAT, &metadata)?;
+        metadata.write_file(environment, &config.directory)?;
         Self::load(environment, config, metadata, restored)
     }
 
@@ -93,8 +114,7 @@ impl Disk {
         config: &ConsensusConfig,
         restored: Option<LogId>,
     ) -> Result<Option<(Self, LogView)>, StorageError> {
-        let path = config.directory.join(METADATA_FILE_NAME);
-        let result = read_value(environment, &path, METADATA_FORMAT).and_then(|metadata| {
+        let result = Metadata::read_file(environment, &config.directory).and_then(|metadata| {
             let load = |it: Metadata| Self::load(environment, config, it, restored.or(it.purged));
             metadata.map(load).transpose()
         });
@@ -126,12 +146,7 @@ impl Disk {
                 )));
             }
             metadata.purged = Some(restored);
-            write_value(
-                environment,
-                &config.directory.join(METADATA_FILE_NAME),
-                METADATA_FORMAT,
-                &metadata,
-            )?;
+            metadata.write_file(environment, &config.directory)?;
         }
         let first_index = get_next_index(metadata.purged);
         if log.get_range().end == 0 && metadata.purged.is_none() && !metadata.has_lost_disk {
@@ -182,8 +197,7 @@ impl Disk {
     pub fn update_metadata(&self, update: impl FnOnce(&mut Metadata)) -> Result<(), StorageError> {
         let mut metadata = self.metadata.lock();
         update(&mut metadata);
-        let path = self.directory.join(METADATA_FILE_NAME);
-        write_value(&self.environment, &path, METADATA_FORMAT, &*metadata)
+        metadata.write_file(&self.environment, &self.directory)
     }
 
     /// Removes the entries through `log_id`. [`Self::load`] completes an interrupted purge. Concurrent

@@ -27,7 +27,7 @@ pub(crate) use self::{
 use crate::{
     codec::AppendObserver,
     config::ConsensusConfig,
-    entry::{Entry, get_next_index},
+    entry::{Entry, EntryKind, get_next_index},
     error::FatalError,
     lifecycle::Lifecycle,
 };
@@ -47,6 +47,8 @@ struct State {
     vote: Ballot,
     is_vote_committed: bool,
     has_lost_disk: bool,
+    /// Whether the files, after the queued operations, keep release 0.6.0 from starting.
+    is_reduced: bool,
 }
 
 #[derive(Clone)]
@@ -81,10 +83,16 @@ impl LogStore {
         let (queue, receiver) = mpsc::unbounded_channel();
         let last_log_id = view.get_last();
         let durable_log_id = watch::Sender::new(last_log_id);
-        let metadata @ disk::Metadata { vote, is_vote_committed, has_lost_disk, .. } =
+        let metadata @ disk::Metadata { vote, is_vote_committed, has_lost_disk, is_reduced, .. } =
             disk.get_metadata();
         let store = Self {
-            state: Arc::new(Mutex::new(State { view, vote, is_vote_committed, has_lost_disk })),
+            state: Arc::new(Mutex::new(State {
+                view,
+                vote,
+                is_vote_committed,
+                has_lost_disk,
+                is_reduced,
+            })),
             log: disk.log.clone(),
             environment: environment.clone(),
             queue,
@@ -194,12 +202,34 @@ impl LogStore {
                 observer.observe_append(entry.header.log_id.index, &entry.payload);
             }
         }
-        let mut view = self.lock_view();
+        let mut state = self.state.lock();
+        if entries
+            .iter()
+            .any(|it| matches!(&it.header.kind, EntryKind::Membership(it) if it.is_reduced()))
+        {
+            self.store_reduction(&mut state, true)?;
+        }
+        let view = &mut state.view;
         entries.iter().for_each(|entry| view.append(entry.clone()));
         view.evict(durable_end_index, self.cache_bytes);
         let operation =
             if entries.is_empty() { Operation::Flush } else { Operation::Append(entries) };
         self.enqueue(operation, callback)
+    }
+
+    /// Lets release 0.6.0 start on the files, unless the active set `is_committed_reduced`, or is reduced by the last entry
+    /// that changes it.
+    pub fn update_reduction(&self, is_committed_reduced: bool) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let is_last_reduced = state.view.get_last_membership().is_some_and(|it| it.is_reduced());
+        self.store_reduction(&mut state, is_committed_reduced || is_last_reduced)
+    }
+
+    fn store_reduction(&self, state: &mut State, is_reduced: bool) -> io::Result<()> {
+        if std::mem::replace(&mut state.is_reduced, is_reduced) == is_reduced {
+            return Ok(());
+        }
+        self.enqueue(Operation::SetReduced(is_reduced), Box::new(|| {}))
     }
 
     pub async fn append_durably(&self, entries: Vec<Entry>) -> io::Result<()> {

@@ -31,6 +31,7 @@ pub(super) enum Operation {
     },
     SaveGenerations(GenerationVector),
     MarkRejoined,
+    SetReduced(bool),
     /// Changes nothing; its callback runs when all earlier operations but purges are durable.
     Flush,
 }
@@ -127,6 +128,9 @@ impl Writer {
                 write_generations(&self.disk.environment, &self.disk.directory, &vector)?;
             }
             Operation::MarkRejoined => self.disk.mark_rejoined()?,
+            Operation::SetReduced(is_reduced) => {
+                self.disk.update_metadata(|metadata| metadata.is_reduced = is_reduced)?;
+            }
             Operation::Flush => {}
         }
         Ok(())

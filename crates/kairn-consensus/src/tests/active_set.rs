@@ -254,3 +254,31 @@ async fn older_process_of_a_survivor_commits_nothing_with_the_omitted_site() {
     assert!(matches!(error, Ok(FatalError::Superseded { .. })), "{error:?}");
     cluster.check_convergence().await;
 }
+
+/// Returns whether release 0.6.0 can read the log's metadata on the disk of `id`.
+fn can_go_back(cluster: &Cluster, id: u64) -> bool {
+    let format = kairn_storage::Format { magic: *b"KAIRNRFT", version: 1 };
+    let disk = cluster.replicas[&id].disk.clone_image();
+    let environment = kairn_platform::Environment::in_memory(&disk, 0);
+    let result = kairn_storage::read_value::<()>(&environment, "/raft/metadata".as_ref(), format);
+    !matches!(result, Err(kairn_storage::StorageError::UnsupportedVersion { version: 2, .. }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_0_6_0_cannot_start_on_a_voter_until_the_active_set_is_whole_again() {
+    let mut cluster = Cluster::launch(5).await;
+    assert!((1..=5).all(|id| can_go_back(&cluster, id)));
+    [4, 5].into_iter().for_each(|id| cluster.set_isolated(id, true));
+    wait_for_active_set(&cluster, &[1, 2, 3]).await;
+    assert!((1..=3).all(|id| !can_go_back(&cluster, id)));
+    cluster.compact_logs().await;
+    cluster.cut_power(1).await;
+    cluster.start(1).await;
+    cluster.write(1).await;
+    sleep_ms(1000).await;
+    assert!((1..=3).all(|id| !can_go_back(&cluster, id)));
+    cluster.network.heal();
+    wait_for_active_set(&cluster, &[1, 2, 3, 4, 5]).await;
+    sleep_ms(1000).await;
+    assert!((1..=5).all(|id| can_go_back(&cluster, id)));
+}

@@ -90,6 +90,8 @@ pub struct Machine {
     pub installation_delay: Duration,
     /// This many further installations fail.
     pub failing_installation_count: usize,
+    /// Every installation from this replica fails.
+    pub damaged_sender: Option<ReplicaId>,
 }
 
 impl Machine {
@@ -122,7 +124,7 @@ async fn apply_outputs(
                     machine.point = Some(point);
                 }
             }
-            Output::InstallSnapshot { snapshot, done, .. } => {
+            Output::InstallSnapshot { snapshot, sender, done } => {
                 let delay = machine.lock().installation_delay;
                 sleep(delay).await;
                 let mut machine = machine.lock();
@@ -130,7 +132,9 @@ async fn apply_outputs(
                     Some(snapshot.point.get_index())
                         > machine.point.as_ref().map(ApplyPoint::get_index)
                 );
-                if machine.failing_installation_count > 0 {
+                if machine.damaged_sender == Some(sender) {
+                    done.send(Err("the snapshot is corrupt".to_owned())).ok();
+                } else if machine.failing_installation_count > 0 {
                     machine.failing_installation_count -= 1;
                     done.send(Err("the download failed".to_owned())).ok();
                 } else {

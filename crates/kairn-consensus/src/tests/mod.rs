@@ -5,6 +5,7 @@ mod active_set_recovery;
 mod cluster;
 mod failover;
 mod guards;
+mod log_copies;
 mod placement;
 mod random_faults;
 mod rejoin;
