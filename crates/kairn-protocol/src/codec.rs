@@ -20,7 +20,8 @@ impl DecodeError {
 
 /// Encodes `value` into a new buffer.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // Most values are short, and would otherwise grow their buffer four times.
+    let mut buffer = Vec::with_capacity(128);
     encode_into(value, &mut buffer);
     buffer
 }

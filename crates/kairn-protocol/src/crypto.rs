@@ -4,10 +4,36 @@ use std::{fmt, str::FromStr};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, ed25519::pkcs8};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeTuple};
 use sha2::{Digest as _, Sha512};
 
 use crate::encode;
+
+/// Encodes `bytes` as they are. postcard copies an array byte by byte, but an `f64` as its eight little-endian
+/// bytes. No arithmetic touches these values, so every bit pattern is preserved.
+#[inline]
+fn serialize_words<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut words = serializer.serialize_tuple(bytes.len() / 8)?;
+    for word in bytes.as_chunks().0 {
+        words.serialize_element(&f64::from_le_bytes(*word))?;
+    }
+    words.end()
+}
+
+/// The inverse of [`serialize_words`].
+#[inline]
+fn deserialize_words<'de, D: Deserializer<'de>, const WORD_COUNT: usize, const LENGTH: usize>(
+    deserializer: D,
+) -> Result<[u8; LENGTH], D::Error>
+where
+    [f64; WORD_COUNT]: Deserialize<'de>,
+{
+    let (words, mut bytes) = (<[f64; WORD_COUNT]>::deserialize(deserializer)?, [0; LENGTH]);
+    for (bytes, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = word.to_le_bytes();
+    }
+    Ok(bytes)
+}
 
 macro_rules! define_byte_array {
     ($(#[$documentation:meta])* $name:ident($length:literal)) => {
@@ -42,7 +68,7 @@ macro_rules! define_byte_array {
                 if serializer.is_human_readable() {
                     hex::serialize(self.0, serializer)
                 } else {
-                    serde_big_array::BigArray::serialize(&self.0, serializer)
+                    serialize_words(&self.0, serializer)
                 }
             }
         }
@@ -52,7 +78,7 @@ macro_rules! define_byte_array {
                 if deserializer.is_human_readable() {
                     hex::deserialize(deserializer).map(Self)
                 } else {
-                    serde_big_array::BigArray::deserialize(deserializer).map(Self)
+                    deserialize_words::<_, { $length / 8 }, $length>(deserializer).map(Self)
                 }
             }
         }
@@ -180,6 +206,26 @@ impl fmt::Debug for SecretKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn byte_array_is_encoded_as_its_bytes_for_every_kind_of_float() {
+        // Signalling and quiet NaNs of both signs, an infinity, a negative zero and a subnormal.
+        let words: [u64; 8] = [
+            0x7ff0 << 48 | 1,
+            0xfff0 << 48 | 1,
+            0x7ff8 << 48,
+            u64::MAX,
+            0x7ff0 << 48,
+            1 << 63,
+            1,
+            0x0102_0304,
+        ];
+        let bytes = words.map(u64::to_le_bytes).concat();
+        let signature = Signature(bytes[..].try_into().unwrap());
+        assert_eq!(encode(&signature), bytes);
+        assert_eq!(crate::decode(&bytes), Ok(signature));
+        assert!(crate::decode::<Signature>(&bytes[1..]).is_err());
+    }
 
     #[test]
     fn digest_of_parts_is_that_of_their_concatenation_at_every_size() {

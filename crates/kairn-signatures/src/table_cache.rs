@@ -1,7 +1,8 @@
 //! Decides which keys have a table: at most one key of each signer.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
+use hashbrown::HashMap;
 use kairn_protocol::{Principal, PublicKey};
 
 use crate::tables::KeyTable;
@@ -12,7 +13,7 @@ pub(crate) const SIGNATURES_BEFORE_TABLE: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct TableCache {
-    slots: BTreeMap<Principal, Slot>,
+    slots: HashMap<Principal, Slot>,
 }
 
 struct Slot {

@@ -2,6 +2,7 @@
 
 mod cases;
 mod checker;
+mod collector;
 mod exact;
 mod network;
 mod properties;
