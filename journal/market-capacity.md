@@ -26,3 +26,17 @@ At 750,000/s the replicas were 30 to 52% idle. Of the median batch's 1,274 ms, t
 every funding call, so 13 batches settled nothing (K5). The run was stopped after 330 s.
 
 Earlier runs that have no entry of their own, on 35 machines without AVX-512, before these changes: 400,000/s for 12 batches had an ack p99 of 700 ms and a finality p99 of 1.5 s. With a stalled gateway and then a killed leader at 40,000/s, the longest acknowledgement took 199 ms.
+
+## The opening, retained data, and past the targets
+
+Five 8-core replicas with AVX-512 IFMA, six 4-core gateways, the dealer on 8 cores, and the other members on nine 8-core machines. The build had no LTO. Each ran once. The members' checks and the replicas' digests passed; the audit did not run.
+
+| Run | Ack p50, ms | Ack p99 | Finality p99 | What it showed |
+|---|--:|--:|--:|---|
+| `opening`, 25 million beside 40,000/s | 13.5 | 725 | 4,531 | The opening batch was final at every member in 5.14 s: `Freeze` 2.2, funding 0.5, the close 0.9, statements 0.7, verification 0.7. Acknowledgements had a gap of 962 ms. The other batches had a finality p99 of 127 to 192 ms. |
+| 1 s batches, 200,000/s | 16 | 44 | 158 | Nothing broke. |
+| 2,048 members, 100,000/s | 45 | 2,245 | 1,313 | The dealer stalled for 5.4 s after the first close, with no fault. Later batches had an ack p99 of 105 to 274 ms. A replica spent 26 to 46 µs a trade, because groups are small. |
+| 400,000/s, with a follower rebuilt from an empty disk and a backup | 24 | 106 | 851 | The follower served after 34 s. The backup of 2.4 GB took 42 s with its verification. No batch's p99 stood out. |
+
+**A billion ids,** in the trade-id index alone (`measure_storage DIRECTORY index 7 143`, on 8 cores): 4.9 GiB of memory, and 19.6 bytes a key on disk. A new key took 216 ns in the first quarter and 196 in the last. With a cold page cache it opened in 1.2 s, and
+had loaded every date after 4.7 s. A whole replica with that index was not run.
