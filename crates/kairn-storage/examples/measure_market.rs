@@ -20,7 +20,7 @@ use std::{
 
 use kairn_platform::Environment;
 use kairn_protocol::*;
-use kairn_storage::{History, HistoryOptions, Log, LogOptions};
+use kairn_storage::{Chunk, History, HistoryOptions, Log, LogOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -238,6 +238,16 @@ fn measure_market(
         }
         assert_eq!(digest.digest(), expected.digest(), "stream {stream} differs");
     }
+    // The dealer catches up in the pages of a subscription, after history has left the page cache.
+    let file = environment
+        .file_system
+        .open_file_read_only(&Chunk::get_path(&directory.join("history"), BatchId(1)))?;
+    file.evict_prefix(chunk.get_length());
+    let (start, mut cursor) = (Instant::now(), 0);
+    while cursor < log_index {
+        cursor = chunk.read(MemberId(0).into(), cursor, 1 << 20)?.through_index;
+    }
+    let dealer_time = start.elapsed();
     let mut log_bytes = 0;
     for file in std::fs::read_dir(directory.join("log"))? {
         // A segment is allocated ahead.
@@ -246,12 +256,13 @@ fn measure_market(
     let [history_bytes, entry_bytes, log_bytes] =
         [chunk.get_length() as usize, entry_bytes, log_bytes]
             .map(|byte_count| byte_count as f64 / TRADE_COUNT as f64);
-    let [append_ns, write_ns, live_ns, read_ns, log_ns] =
-        [append_time, read_thread_time("history"), live_time, read_time, log_time]
+    let [append_ns, write_ns, live_ns, read_ns, dealer_ns, log_ns] =
+        [append_time, read_thread_time("history"), live_time, read_time, dealer_time, log_time]
             .map(|time| time.as_nanos() / u128::from(TRADE_COUNT));
     println!(
         "a trade: history {history_bytes:.1} bytes, append {append_ns} ns, write {write_ns} ns, live \
-         read {live_ns} ns, chunk read {read_ns} ns; log {log_bytes:.1} of {entry_bytes:.1} bytes, {log_ns} ns"
+         read {live_ns} ns, chunk read {read_ns} ns, the dealer's cold read {dealer_ns} ns; \
+         log {log_bytes:.1} of {entry_bytes:.1} bytes, {log_ns} ns"
     );
     Ok(())
 }

@@ -3,11 +3,13 @@
 //! A chunk has the first format that can hold it: 2 with a [trade table](super::table), and 3 if a table
 //! has a group of rules 6.
 
+mod table_cache;
 mod writer;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -20,6 +22,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::table_cache::TableCache;
 pub(super) use self::writer::ChunkWriter;
 use super::{
     page::HistoryPage,
@@ -32,6 +35,10 @@ const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
 const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 3 };
 /// No LZ4 block expands by more.
 const MAX_COMPRESSION_RATIO: u64 = 255;
+/// A read with a lower `max_bytes` looks up one event. It neither uses nor displaces cached tables.
+const MIN_PAGE_BYTES: usize = 1 << 10;
+/// From this size on, the parts of a stream's tiles wait for the disk together. It costs a call for each.
+const MIN_PREFETCH_BYTES: usize = 128 << 10;
 const HASHED_PAGE_BYTES: usize = 16 << 20;
 
 pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
@@ -156,6 +163,8 @@ pub struct Chunk {
     pub(super) header: ChunkHeader,
     /// Until the chunk is sealed, its writer adds blocks after `header.through_index`.
     blocks: Arc<RwLock<BlockIndex>>,
+    /// Shared by the same readers as `blocks`.
+    table_cache: Arc<TableCache>,
     /// Valid once the chunk is sealed.
     fingerprint: u64,
 }
@@ -194,7 +203,7 @@ impl Chunk {
         let header = ChunkHeader::read(&file, batch_id)?;
         let index = file.read_bytes(header.index_offset, usize::MAX)?;
         let blocks = Arc::new(RwLock::new(BlockIndex::decode(&file.path, &index)?));
-        Ok(Self { file, header, blocks, fingerprint: xxh3_64(&index) })
+        Ok(Self { file, header, blocks, table_cache: Arc::default(), fingerprint: xxh3_64(&index) })
     }
 
     pub(super) fn to_record(&self) -> ChunkRecord {
@@ -228,8 +237,9 @@ impl Chunk {
         after_index: LogIndex,
         max_bytes: usize,
     ) -> Result<HistoryPage> {
-        let (mut page, mut earlier_tables) =
-            (HistoryPage::begin_after(after_index), EarlierTables::new());
+        let cache = Some(&self.table_cache).filter(|_| max_bytes >= MIN_PAGE_BYTES);
+        let mut earlier_tables = cache.map(|it| it.take_tables(stream)).unwrap_or_default();
+        let mut page = HistoryPage::begin_after(after_index);
         while page.through_index < self.header.through_index {
             let block = self.blocks.read().find_block(stream, page.through_index);
             let Some(block) = block.filter(|it| it.last_index <= self.header.through_index) else {
@@ -249,6 +259,7 @@ impl Chunk {
                     .ok_or_else(|| self.build_block_error(&block))?,
             };
             if !is_complete {
+                cache.inspect(|cache| cache.insert_tables(stream, earlier_tables));
                 return Ok(page);
             }
             page.advance_to(block.last_index);
@@ -351,10 +362,16 @@ impl Chunk {
         let directory = self.read_block(&table.directory)?;
         let reader = TableReader::new(&directory, stream)
             .ok_or_else(|| self.build_block_error(&table.directory))?;
+        let locate_range =
+            |range: &Range<usize>| table.tiles.offset.saturating_add(range.start as u64);
+        if reader.iter_byte_ranges().map(|range| range.len()).sum::<usize>() >= MIN_PREFETCH_BYTES {
+            for range in reader.iter_byte_ranges() {
+                self.file.prefetch_range(locate_range(&range) as usize, range.len());
+            }
+        }
         let mut tiles = Vec::new();
         for range in reader.iter_byte_ranges() {
-            let offset = table.tiles.offset.saturating_add(range.start as u64);
-            self.file.read_appending(offset, range.len(), &mut tiles)?;
+            self.file.read_appending(locate_range(&range), range.len(), &mut tiles)?;
         }
         reader.load_tiles(tiles).ok_or_else(|| self.build_block_error(&table.tiles))
     }
@@ -368,10 +385,14 @@ impl Chunk {
         page: &mut HistoryPage,
         max_bytes: usize,
     ) -> Result<bool> {
-        let (residual, reader) = (self.read_block(block)?, self.open_table(position, stream)?);
+        let residual = self.read_block(block)?;
+        let reader = earlier_tables
+            .remove(&position)
+            .map_or_else(|| self.open_table(position, stream), Ok)?;
         let (table_count, events) =
             reader.split_residual(&residual).ok_or_else(|| self.build_block_error(block))?;
-        earlier_tables.retain(|earlier, _| earlier + MAX_EARLIER_TABLES >= position);
+        let window = position.saturating_sub(MAX_EARLIER_TABLES)..position;
+        earlier_tables.retain(|earlier, _| window.contains(earlier));
         for earlier in (position + 1).saturating_sub(table_count)..position {
             if let Entry::Vacant(entry) = earlier_tables.entry(earlier) {
                 entry.insert(self.open_table(earlier, stream)?);

@@ -7,7 +7,7 @@ use kairn_protocol::{BatchId, LogIndex, StreamId};
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Block, BlockIndex, Chunk, ChunkHeader, Table, get_chunk_path};
+use super::{Block, BlockIndex, Chunk, ChunkHeader, Table, TableCache, get_chunk_path};
 use crate::{
     Result,
     files::{ImmutableFile, TemporaryFile},
@@ -42,6 +42,7 @@ pub(in crate::history) struct ChunkWriter {
     file: TemporaryFile,
     header: ChunkHeader,
     blocks: Arc<RwLock<BlockIndex>>,
+    table_cache: Arc<TableCache>,
     compression_buffer: Vec<u8>,
     /// The spans with trades of the last tables of format 3, newest first.
     earlier_tables: VecDeque<Vec<Arc<Span>>>,
@@ -57,8 +58,8 @@ impl ChunkWriter {
             ChunkHeader { after_index, through_index: after_index, ..ChunkHeader::default() };
         let mut file = TemporaryFile::create(environment, directory)?;
         file.append(&header.encode())?;
-        let (blocks, compression_buffer, earlier_tables) = Default::default();
-        Ok(Self { file, header, blocks, compression_buffer, earlier_tables })
+        let (blocks, table_cache, compression_buffer, earlier_tables) = Default::default();
+        Ok(Self { file, header, blocks, table_cache, compression_buffer, earlier_tables })
     }
 
     /// `spans` are consecutive, and continue the chunk.
@@ -131,7 +132,8 @@ impl ChunkWriter {
     /// Returns a reader of the spans appended so far.
     pub(in crate::history) fn open_reader(&mut self) -> Result<Chunk> {
         let file = self.file.flush()?.clone();
-        Ok(Chunk { file, header: self.header, blocks: self.blocks.clone(), fingerprint: 0 })
+        let (blocks, table_cache) = (self.blocks.clone(), self.table_cache.clone());
+        Ok(Chunk { file, header: self.header, blocks, table_cache, fingerprint: 0 })
     }
 
     pub(in crate::history) fn publish(

@@ -136,6 +136,30 @@ async fn second_submission_stores_no_id_or_terms_also_in_a_later_table() {
 }
 
 #[tokio::test]
+async fn pages_of_one_stream_in_any_order_share_its_cached_tables() {
+    let mut generator = Generator::with_row_groups(0, 0.02);
+    let entries = generator.generate_entries(120, 60);
+    let environment = Environment::in_memory(&MemoryFileSystem::new(0), 0);
+    let options = HistoryOptions { spill_bytes: 40 << 10, ..HistoryOptions::default() };
+    let mut history =
+        History::open(&environment, Path::new("/history"), options, BatchId(0), 0).unwrap();
+    for (log_index, events) in (1..).zip(&entries) {
+        history.append(log_index, &encode_events(events, true)).unwrap();
+    }
+    history.seal(BatchId(1), 120).unwrap();
+    let chunk = history.get_handle().open_chunk(BatchId(1)).unwrap();
+    let streams = encode_streams(&entries);
+    for _ in 0..1000 {
+        let (index, cursor) =
+            (generator.rng.random_range(1..7), generator.rng.random_range(0..120));
+        let page = chunk.read(StreamId(index as u32), cursor, 4 << 10).unwrap();
+        let frames = decode_sequence::<EventFrame>(&streams[index]).map(Result::unwrap);
+        let frames = frames.filter(|it| (cursor + 1..=page.through_index).contains(&it.log_index));
+        assert!(page.frames == Vec::from_iter(frames.flat_map(|frame| encode(&frame))));
+    }
+}
+
+#[tokio::test]
 async fn trades_with_more_distinct_optional_terms_than_a_key_can_name_are_stored_as_frames() {
     let (submitter, receiver, trade_date) = (MemberId(0), MemberId(1), TradeDate(1));
     let (side, instrument) = (Side::Buy, AssetId(1));
