@@ -4,7 +4,10 @@ use std::{
     mem::ManuallyDrop,
     num::NonZero,
     os::unix::process::CommandExt,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -46,10 +49,18 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .thread_name(|index| format!("netting-{index}"))
         .start_handler(|_| LowPriority::Netting.apply_to_thread())
         .build_global()?;
-    let build_runtime = |name, max_blocking_threads| {
+    let worker_count = (core_count / 2).clamp(1, 4);
+    let build_runtime = |name: &'static str, max_blocking_threads| {
+        // The workers start first. A profile then shows the blocking jobs apart from them.
+        let thread_count = AtomicUsize::new(0);
         tokio::runtime::Builder::new_multi_thread()
-            .thread_name(name)
-            .worker_threads((core_count / 2).clamp(1, 4))
+            .thread_name_fn(move || {
+                match thread_count.fetch_add(1, Ordering::Relaxed) < worker_count {
+                    true => name.to_owned(),
+                    false => format!("{name}-job"),
+                }
+            })
+            .worker_threads(worker_count)
             .max_blocking_threads(max_blocking_threads)
             .enable_all()
             .build()
