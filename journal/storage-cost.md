@@ -34,6 +34,9 @@ History's thread is serial, so it alone stopped a replica at about a million tra
 - **A reader decodes an earlier trade when a row refers to it.** Before, each page decoded all that its member had received in five tables.
 - **Written spans stay in memory while a reader has not reached them,** up to 128 MiB a core, and for 5 s after its last read. A larger fixed cache was rejected, because a cold start would fault it in on `Settlement`'s thread.
 
+A chunk also keeps the open tables of a stream between its pages. With every second submission a whole row, the dealer read a cold chunk in 189, 261 and 211 ns a trade of the network before, and in 163, 144 and 166 after.
+With 60 ms of event delay, both took about 80. **Wrong guess:** that the repeated scans made a dealer that had fallen behind at a million trades a second read more slowly than its stream grew. It was five times faster.
+
 Dropping the comparison of repeated rows would save 55 ns. It was rejected: the ledger compares 128 bits of a hash of the id, and a collision would store a group with the wrong signature.
 
 ## The members' checkpoints
@@ -42,6 +45,19 @@ A node sent its books after every 16 MiB of events, which is every batch for the
 A node with an empty disk therefore reads more events, in proportion to its books.
 
 The replica left the copy in the page cache, and ext4 writes all of a file that is renamed over another. The log's next sync waited behind it. The replica now has at most two pieces of 256 KiB in the disk's queue.
+
+A script synced appends of 40 KB while another thread did the following, in three rounds. This disk takes about 3 GB/s. At 200 MB/s the second row would be 900 ms, which fits the batches that had an
+ack p99 of 700 ms. That cause is inferred: those runs were not repeated with only this change.
+
+| Beside the log | Slowest sync, ms |
+|---|--:|
+| nothing | 8.6, 6.9, 9.1 |
+| 176 MB written, and renamed | 52, 60, 19 |
+| the same in paced pieces | 12, 8.2, 17 |
+| 176 MB removed | 20, 20, 8.4 |
+| 64 MB removed | 9.2, 7.7, 12 |
+
+History, the index and snapshots were paced already, and the index merges no files.
 
 ## Earlier events mean shorter rows
 
@@ -67,3 +83,39 @@ A script appended and synced as the log does, and read the device's counters, wh
 So a replica that was charged 373 bytes a trade for its log had written 121. `O_DIRECT` was not built: it saved no clear time, and the marker after each sync would become a write to the device.
 
 A purge writes two files with two syncs each, and may remove a segment. It now runs on a thread of its own, unless it empties the log. Its gain was not measured.
+
+Preparing segments on that thread was not built. A segment's header has its first index, so only one of the three syncs of a switch could move, once in 64 MiB. Filling a segment with zeros ahead would write
+the first gigabyte twice at any rate, where appends now do that only while they are small.
+
+## Snapshots and restarts
+
+At 750,000/s on separate machines a snapshot wrote 54 to 92 MB a batch, or 10 bytes a trade. Under overload at 1,000,000/s it grew to 880 MB, presumably pages of unmatched trades, each of which one late match rewrites.
+Snapshots now average at most 16 MiB/s, unless the log since the last one has four times its size. A ratio alone was rejected: at 200,000/s with 950 members it would double a restart's replay, where the disk is not scarce.
+Marking removed trades in a bitmap, as the backlog does, would remove the cause. It was not built, and neither was a collector without a copy: its 8 to 56 ms stop `Settlement` after the statements have left, and never `Admission`.
+
+With 10 million waiting trades that did not change, a snapshot wrote 13.9 MB of state and 1.6 MB of pages. Loading them was slow: each trade was inserted into two queues, and copied for the members' totals.
+The queues are now built from sorted lists, pages are decoded in parallel, and the index loads beside them. Storing the queues was rejected by the profile: two fifths of the time were page faults, which reading them would have too.
+
+| One replica on 4 cores, 10 million waiting, three alternating starts | Until the state is loaded, s | Peak memory, MB |
+|---|--:|--:|
+| before | 2.9, 2.4, 2.9 | 1,480 to 1,500 |
+| after | 1.3, 1.1, 1.2 | 1,090 to 1,100 |
+
+The later build also has the other changes of the backlog, and netting on every core. Each build wrote its own directory.
+
+## A billion ids
+
+A restart reads 3 bytes of each id. One date used to load on one thread, and all dates before the replica served. A date now loads on every core, and dates beyond the newest 268 million ids in the background.
+
+`measure_storage DIRECTORY index 3 143` on 8 cores, once. The disk had no room for all seven dates of target K.
+
+| 429 million ids in three dates | |
+|---|--:|
+| a new key, in each quarter of the run | 179, 192, 194, 196 ns |
+| peak memory | 2.35 GiB |
+| opening, from the page cache; until all dates are loaded | 0.84 s; 1.3 s |
+| the same from the disk | 1.2 s; 1.9 s |
+| absent keys that read a block | 0.10% |
+| an old duplicate, from the disk | 57 µs |
+
+With four more dates, the open is the same by construction, and the memory about 2 GiB more by estimate. A billion ids in *one* date would all load before the replica serves, and 0.7% of new keys would read a block.

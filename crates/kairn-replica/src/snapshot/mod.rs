@@ -37,6 +37,18 @@ const RETENTION_TIME: Duration = Duration::from_secs(15);
 /// A state may exceed the log since the last snapshot by this much, and still be written.
 const NEGLIGIBLE_STATE_BYTES: u64 = 1 << 20;
 
+/// Under overload, millions of unmatched trades make each snapshot write hundreds of megabytes, and the disk
+/// is then scarce. So a snapshot also waits until its average rate is this low, or until the log since the
+/// last one has [`MAX_LOG_RATIO`] times its size, which bounds a restart's replay.
+const MAX_BYTES_PER_SECOND: u64 = 16 << 20;
+const MAX_LOG_RATIO: u64 = 4;
+
+/// `log_bytes` and `elapsed` count from the last snapshot, which wrote `written_bytes`.
+fn is_throttled(written_bytes: u64, log_bytes: u64, elapsed: Duration) -> bool {
+    elapsed.as_secs() < written_bytes / MAX_BYTES_PER_SECOND
+        && log_bytes < MAX_LOG_RATIO * written_bytes
+}
+
 /// A snapshot's manifest holds this.
 #[derive(Serialize, Deserialize)]
 struct Metadata {
@@ -85,6 +97,7 @@ struct State {
     request: Option<(AdmissionSnapshot, SettlementSnapshot)>,
     is_building: bool,
     requested_batch: BatchId,
+    request_time: Option<Instant>,
     published_batch: BatchId,
     restored_point: (LogIndex, BatchId),
     log_bytes_since_request: u64,
@@ -137,13 +150,15 @@ impl Snapshots {
             batch_id.0.saturating_sub(state.requested_batch.0) >= tuning.snapshot_interval_batches;
         // An idle network must not write a large state again and again.
         let is_state_small = state_bytes <= state.log_bytes_since_request + NEGLIGIBLE_STATE_BYTES;
-        !state.is_building && (is_log_long || is_old && is_state_small)
+        let elapsed = state.request_time.map_or(Duration::MAX, |time| time.elapsed());
+        let is_throttled = is_throttled(state_bytes, state.log_bytes_since_request, elapsed);
+        !state.is_building && !is_throttled && (is_log_long || is_old && is_state_small)
     }
 
     pub fn request_build(&self, admission: AdmissionSnapshot, settlement: SettlementSnapshot) {
         let mut state = self.state.lock();
         state.requested_batch = admission.admission.chain().batch_id;
-        state.log_bytes_since_request = 0;
+        (state.log_bytes_since_request, state.request_time) = (0, Some(Instant::now()));
         state.request = Some((admission, settlement));
         self.has_request.notify_one();
     }
@@ -171,5 +186,20 @@ impl Snapshots {
         let mut state = self.state.lock();
         state.published_batch = state.published_batch.max(batch_id);
         Ok(is_published)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_snapshot_waits_for_time_or_for_a_long_log() {
+        let is_waiting = |written_mib: u64, log_mib: u64, seconds| {
+            is_throttled(written_mib << 20, log_mib << 20, Duration::from_secs(seconds))
+        };
+        assert!(!is_waiting(15, 15, 0) && !is_waiting(100, 260, 10));
+        assert!(is_waiting(500, 900, 10) && is_waiting(500, 1800, 20));
+        assert!(!is_waiting(500, 2700, 30) && !is_waiting(500, 600, 40));
     }
 }
