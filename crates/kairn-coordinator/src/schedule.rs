@@ -29,6 +29,8 @@ pub struct PipelineView {
     pub history_epoch: HistoryEpochId,
     /// No batch freezes or closes while this is set. One that has closed still settles.
     pub is_paused: bool,
+    /// Whether a `Freeze` can open a business date, so that the leader's own clock must not time it.
+    pub needs_majority_time: bool,
     /// The ledger's clock, as a Unix time.
     pub ledger_time_ms: u64,
     /// The most time from the last `Freeze` to the next, unless the operator has set the close.
@@ -193,7 +195,8 @@ impl Scheduler {
         let freeze_age_ms = self.last_freeze.observe(view.pipeline.last_frozen.0, now);
         let Some(close_ms) = view.pipeline.next_close_ms else { return };
         let time_ms = self.choose_time_ms(view, now, plan);
-        if view.pipeline.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT {
+        if view.pipeline.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT
+            || (view.needs_majority_time && now.majority_time.is_none()) {
             return;
         }
         // A `Freeze` by clocks that were ahead leaves `close_ms` far in the future.
@@ -405,6 +408,15 @@ mod tests {
         let view = PipelineView { ledger_time_ms: 2 * START_MS, ..make_view(0, 0, 0) };
         let expected = [Action::Freeze { batch_id: BatchId(1), time_ms: START_MS + 10_000 }];
         assert_eq!(poll_at(&mut Scheduler::default(), &view, 10_000), expected);
+    }
+
+    #[test]
+    fn no_business_date_opens_by_the_leaders_own_clock() {
+        let (mut scheduler, time_ms) = (Scheduler::default(), START_MS + 10_000);
+        let view = PipelineView { needs_majority_time: true, ..make_view(0, 0, 0) };
+        let now = Now { monotonic_ms: 0, own_time_ms: time_ms, majority_time: None };
+        assert_eq!(scheduler.poll(&view, &Default::default(), now).actions, []);
+        assert_eq!(poll_at(&mut scheduler, &view, 10_000), [Action::Freeze { batch_id: BatchId(1), time_ms }]);
     }
 
     #[test]

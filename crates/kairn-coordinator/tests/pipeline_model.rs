@@ -91,6 +91,7 @@ fn replay_log(log: &[Action]) -> Replay {
             && frozen + 1 - settled <= MAX_BATCHES_IN_FLIGHT;
     }
     let view = PipelineView {
+        needs_majority_time: false,
         history_epoch: Default::default(),
         is_paused: false,
         pipeline: ledger.admission().pipeline(),

@@ -29,6 +29,11 @@ pub struct EligibleTrade {
     pub is_submitted_by_buyer: bool,
 }
 
+impl EligibleTrade {
+    /// The highest age that a collector returns unchanged.
+    pub const MAX_AGE: BatchId = BatchId((1 << AGE_BITS) - 1);
+}
+
 /// The position whose slack is less than a rolled trade's debit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Blocker {
@@ -65,7 +70,7 @@ pub(super) fn get_instrument(shard: usize, book: usize) -> AssetId {
 
 #[inline]
 pub(super) fn convert_to_age(batch_id: BatchId) -> u32 {
-    batch_id.0.min((1 << AGE_BITS) - 1) as u32
+    batch_id.min(EligibleTrade::MAX_AGE).0 as u32
 }
 
 /// Returns a key that sorts older trades first. It is below 2^96.

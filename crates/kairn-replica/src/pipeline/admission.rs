@@ -270,6 +270,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         view.max_collection_ms = admission.get_max_collection_ms();
         view.batch_interval_ms = parameters.batch_interval_ms;
         view.funding_timeout_ms = parameters.funding_timeout_ms;
+        view.needs_majority_time = admission.get_active_rules().has(Capability::BusinessDay);
     });
     let (view, is_serving) = (*node.pipeline.borrow(), *node.is_serving.borrow());
     node.slip.lock().observe_entry(&previous_view, &view, is_serving);

@@ -39,7 +39,7 @@ use crate::{
 };
 
 /// The age of a trade that has been in no batch. The batch that freezes it replaces this.
-const NO_AGE: BatchId = BatchId(u64::MAX);
+const NO_AGE: BatchId = EligibleTrade::MAX_AGE;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct ParkedTrade {

@@ -73,7 +73,7 @@ impl Book {
     pub(super) fn insert_dated(&mut self, ParkedTrade { submitted, age, .. }: ParkedTrade) {
         let number = submitted.trade.number;
         let terms = self.terms.get_entry(number);
-        let has_age = age < self.collecting.batch_id;
+        let has_age = age != NO_AGE;
         if has_age {
             self.schedule.ages.insert(number, age);
         }
