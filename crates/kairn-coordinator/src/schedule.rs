@@ -196,7 +196,8 @@ impl Scheduler {
         let Some(close_ms) = view.pipeline.next_close_ms else { return };
         let time_ms = self.choose_time_ms(view, now, plan);
         if view.pipeline.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT
-            || (view.needs_majority_time && now.majority_time.is_none()) {
+            || (view.needs_majority_time && now.majority_time.is_none())
+        {
             return;
         }
         // A `Freeze` by clocks that were ahead leaves `close_ms` far in the future.
@@ -416,7 +417,10 @@ mod tests {
         let view = PipelineView { needs_majority_time: true, ..make_view(0, 0, 0) };
         let now = Now { monotonic_ms: 0, own_time_ms: time_ms, majority_time: None };
         assert_eq!(scheduler.poll(&view, &Default::default(), now).actions, []);
-        assert_eq!(poll_at(&mut scheduler, &view, 10_000), [Action::Freeze { batch_id: BatchId(1), time_ms }]);
+        assert_eq!(
+            poll_at(&mut scheduler, &view, 10_000),
+            [Action::Freeze { batch_id: BatchId(1), time_ms }]
+        );
     }
 
     #[test]

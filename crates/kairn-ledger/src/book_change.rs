@@ -1,8 +1,8 @@
 //! From rules 6: what the stages tell each other about trades.
 
 use kairn_protocol::{
-    BatchId, InstructionRecord, MemberId, RequestVersion, Side, Trade, TradeInstruction,
-    TradeNumber,
+    BatchId, InstructionRecord, MemberId, RequestVersion, Side, TermsDigest, Trade,
+    TradeInstruction, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,8 @@ pub(crate) enum BookChange {
     Confirm {
         trade: Trade,
         party: MemberId,
+        /// Present for a row with `after`, whose hash in the index is too short to trust.
+        digest: Option<TermsDigest>,
     },
     Instruct(PartyInstruction),
     /// `successor` has just been handed over, and names `predecessor` in `after`.

@@ -178,8 +178,16 @@ impl Submission<'_> {
         let party = self.rules.submitter;
         let trade = row.terms.to_trade(party, number);
         let has_terms = |unmatched: &UnmatchedTrade| unmatched.to_trade(number).trade == trade;
-        let change = self.unmatched.match_trade(number, party, has_terms);
-        self.changes.push(change.unwrap_or(BookChange::Confirm { trade, party }));
+        // The first submitter may choose the ids of two predecessors, and so find a collision in 2^32 attempts.
+        let digest = row
+            .get_predecessor()
+            .map(|_| trade.compute_terms_digest(row.optional_terms.as_deref()));
+        if digest.is_some() {
+            self.changes.extend(self.unmatched.hand_over_trade(number, party));
+        }
+        let change =
+            self.unmatched.match_trade(number, party, has_terms).filter(|_| digest.is_none());
+        self.changes.push(change.unwrap_or(BookChange::Confirm { trade, party, digest }));
         RowResult::Duplicate(number)
     }
 

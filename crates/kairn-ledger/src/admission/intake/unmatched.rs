@@ -122,7 +122,7 @@ impl UnmatchedTrades {
         })?;
         let submitted = entry.to_trade(number);
         Some(match entry.is_handed_over {
-            true => BookChange::Confirm { trade: submitted.trade, party },
+            true => BookChange::Confirm { trade: submitted.trade, party, digest: None },
             false => BookChange::AddMatched(submitted),
         })
     }

@@ -1,12 +1,13 @@
 //! `after`: repos and other chains of trades.
 
+use kairn_ledger::{SignatureCheck, prepare_entry};
 use kairn_protocol::*;
 
 use super::{
     dates::{PURCHASE, SALE},
     network::*,
 };
-use crate::network::{ALICE, BOB, BOND, CAROL, CASH};
+use crate::network::{ALICE, BOB, BOND, CAROL, CASH, TODAY};
 
 pub const RETURN: TradeTerms = TradeTerms { side: Side::Sell, amount: 101, ..PURCHASE };
 
@@ -30,6 +31,41 @@ fn closing_leg_joins_only_after_the_opening_leg_has_settled() {
     assert_eq!(market.observer.settled, [opening].into());
     market.run_batch();
     assert!(market.is_settled(closing));
+}
+
+#[test]
+fn row_with_after_matches_only_by_its_whole_terms() {
+    let mut market = Market::new(2, AgreementMode::Matched).fund_members();
+    for (party, terms) in [(ALICE, PURCHASE), (BOB, SALE)] {
+        market.submit_rows(party, &["A", "B"].map(|id| Row::Terms(build_row(id, terms))));
+    }
+    let number = market.add_trade_with_terms(ALICE, "T", (PURCHASE, build_successor_terms("A")));
+    market.run_batch();
+
+    // An index that returns the hash of the second row stands in for a collision.
+    let terms = build_successor_terms("B");
+    let signed = market.sign_rows(BOB, 0, 0, &[Row::Terms(add_terms(build_row("T", SALE), terms))]);
+    let (mut ledger, key) = (market.ledger.clone(), TradeId::new(b"T").unwrap().compute_key());
+    let prepared = prepare_entry(
+        Entry::Commands(vec![signed]),
+        ledger.admission().directory(),
+        SignatureCheck::Verify,
+    );
+    let digest = SALE.to_trade(BOB, number).compute_match_digest(TODAY, key, Some(&terms));
+    let matches = Vec::from_iter(prepared.lookups().iter().map(|&(date, other_key)| {
+        let record = ledger.find_record(date, other_key)?;
+        let terms_hash = u64::from_le_bytes(digest.0) | 1 << 63;
+        Some(if other_key == key { TradeRecord { terms_hash, ..record } } else { record })
+    }));
+    let (mut output, _) = ledger.apply_with_matches(prepared, &matches, &mut |_| {}).unwrap();
+    assert_eq!(list_results(output.replies.remove(0).outcome), [RowResult::Duplicate(number)]);
+    assert!(
+        !ledger.events().iter().any(|(_, it)| matches!(decode(it), Ok(Event::MatchChanged { .. })))
+    );
+
+    market.submit_row(BOB, add_terms(build_row("T", SALE), build_successor_terms("A")));
+    market.run_batch();
+    assert!(market.is_settled(number));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Matches, holds, disputes and cancellations of the trades in the book.
 
 use kairn_protocol::{
-    Event, Instruction, InstructionOutcome, MemberId, Trade, TradeInstruction, TradeNumber,
+    Event, Instruction, InstructionOutcome, MemberId, TermsDigest, Trade, TradeInstruction,
+    TradeNumber,
 };
 
 use super::{Book, NO_AGE, ParkedTrade};
@@ -45,15 +46,16 @@ impl Book {
                 }
                 self.place_trade(ParkedTrade { submitted, age: NO_AGE, is_unmatched });
             }
-            BookChange::Confirm { trade, party }
+            BookChange::Confirm { trade, party, digest }
                 if self.splits.find_root_trade(trade.number) == Some(trade) =>
             {
                 for number in self.splits.list_unsplit_trades(trade.number) {
-                    self.confirm_trade(number, party, |_| true).inspect(&mut add_match);
+                    self.confirm_trade(number, (party, digest), |_| true).inspect(&mut add_match);
                 }
             }
-            BookChange::Confirm { trade, party } => {
-                self.confirm_trade(trade.number, party, |terms| *terms == trade).inspect(add_match);
+            BookChange::Confirm { trade, party, digest } => {
+                self.confirm_trade(trade.number, (party, digest), |terms| *terms == trade)
+                    .inspect(add_match);
             }
             BookChange::Link { successor, predecessor } => {
                 self.link_trade(successor, predecessor, notices)
@@ -62,19 +64,22 @@ impl Book {
         }
     }
 
-    /// Matches the trade, and returns it, if it waits for `party` and `has_terms` accepts it.
+    /// Matches the trade, and returns it, if it waits for `party`, has `digest`, and `has_terms` accepts it.
     fn confirm_trade(
         &mut self,
         number: TradeNumber,
-        party: MemberId,
+        (party, digest): (MemberId, Option<TermsDigest>),
         has_terms: impl FnOnce(&Trade) -> bool,
     ) -> Option<SubmittedTrade> {
         let parked = *self.parked.get(number)?;
         let is_awaited = parked.is_unmatched && parked.submitted.get_parties()[1] == party;
-        (is_awaited && has_terms(&parked.submitted.trade)).then(|| {
-            self.update_trade(ParkedTrade { is_unmatched: false, ..parked });
-            parked.submitted
-        })
+        let has_digest = |digest| self.terms.compute_digest(&parked.submitted.trade) == digest;
+        (is_awaited && has_terms(&parked.submitted.trade) && digest.is_none_or(has_digest)).then(
+            || {
+                self.update_trade(ParkedTrade { is_unmatched: false, ..parked });
+                parked.submitted
+            },
+        )
     }
 
     /// A row's result does not say whether it held the trade, so its party gets a notice too.
