@@ -75,6 +75,8 @@ pub(crate) async fn request_renewal(
     checked.next_sequence += 1;
     let timeout = (timeout + 2 * start.elapsed()).min(MAX_TIMEOUT_FACTOR * timeout);
     if reads_stream {
+        // The stream usually shows the renewal by then, which saves the query.
+        sleep(POLL_INTERVAL).await;
         context.wait_for_log_end().await?;
     }
     for remaining_count in (0..timeout.div_duration_f64(POLL_INTERVAL).ceil() as u64).rev() {

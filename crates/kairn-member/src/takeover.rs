@@ -11,6 +11,7 @@ use tokio::{
 use crate::{
     MemberError, NodeRole,
     context::Context,
+    continuity::check_continuity,
     lease::{LeaseState, request_renewal},
     role::{PromotionRequest, promote_node},
 };
@@ -65,6 +66,10 @@ async fn wait_for_expiry(
             _ = renewals.changed() => LeaseState::Renewed,
             state = check_lease => state?,
         };
+        if matches!(state, LeaseState::Unknown) {
+            // After a restore, a request would hide from the active node whether its last results have survived.
+            check_continuity(context).await?;
+        }
         let LeaseState::Expired { next_sequence } = state else {
             expiry_count = 0;
             continue;

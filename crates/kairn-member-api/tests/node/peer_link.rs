@@ -231,7 +231,13 @@ async fn takeover_during_an_open_call_settles_no_trade_that_a_copied_row_holds_o
     let mut rows = to_rows([create_trades(BUYER, 10..3000), create_trades(BUYER, 0..2)].concat());
     rows[2990].is_held = true;
     rows[2991].trade.terms.amount += 1;
-    assert!(!queue_rows(&buyer, rows).await.contains(&false));
+    for rows in rows.chunks(100) {
+        assert!(!queue_rows(&buyer, rows.to_vec()).await.contains(&false));
+    }
+    for replica in &fixture.cluster.config.replicas {
+        let (replica, delay) = (get_replica_host(replica.id), Duration::from_millis(100));
+        fixture.cluster.network.set_link_delay(&replica, STANDBY_HOST, Some(delay..=delay));
+    }
     wait_for_role(&standby, NodeRole::Active).await;
     wait_for_empty_outbox(&standby).await;
     wait_for_batches(&standby, 5).await;
