@@ -13,6 +13,17 @@ and that one may hold a stop of funding, or rows with holds, that the ledger lac
 | Renewals over a link between the nodes | 0 | A standby without a link could not take over, and a node that is cut off from the ledger would keep its lease. |
 | A standby requests a renewal after 4 s without a command | 0 without standbys, or while members trade; 500 if all have a standby and are idle | Chosen. |
 
+The worst case was measured on real processes: five replicas, and 125 idle members whose standbys had `lease_timeout_ms = 1000`, which asks as often as 1,000 members do at the default. It alternated with `takes_over = false`, for 6 s each,
+on a 32-core host that other work kept at a load of about 100. There was no takeover.
+
+| Cores of a replica | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| without requests | 0.16 | 0.11 | 0.14 |
+| with requests | 0.29 | 0.29 | 0.48 |
+| log entries a second, with requests | 181 | 169 | 290 |
+
+So an idle network in which every member has a standby pays a fifth of a core on each replica, because nearly each command is an entry of its own. A member that trades pays nothing. One of the two queries of each request has been removed since, and that was not measured.
+
 The request is the probe that a starting copy already used (K23): a command without an effect, at the next control sequence. Its answer no longer has a request key, which would never expire.
 Any other command counts as a renewal, also a trade group, so a node whose books lag keeps its lease while it submits. A second standby's request does not count: the two would keep a dead node's lease alive.
 
@@ -50,5 +61,7 @@ A copy lives in the other node's outbox, whose stream removes it like a row from
 An active receiver sends the rows, unless it has rejected their id since its claim. So a replacement on an empty disk gets the standby's copies, and a replaced node's rows need no `kairn queued`.
 
 **A wrong guess.** The first version kept the rows' order only while the receiver ran. After its restart, the newest rows arrived first, and the older ones once the sender had noticed. A request now names the process that it is meant for.
+
+**A test that showed nothing.** With the wait for copied holds removed, its test still passed: the rows of one request go into one group, which arrived beside the authorisation. It now queues them in 30 requests.
 
 The link uses the replicas' transport, with the member's key on both sides. It has no certificate or token to configure, and no mode without TLS.
