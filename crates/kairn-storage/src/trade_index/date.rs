@@ -161,14 +161,8 @@ impl DateIndex {
     ) -> Result<()> {
         self.search_chunks(keys, |start, hashes| {
             for memtable in self.memtables.read().iter() {
-                let memtable = memtable.read();
-                memtable.prefetch(hashes);
-                memtable.prefetch_entries(hashes);
-                for (position, hash) in (start..).zip(hashes) {
-                    if let Some(found) = memtable.find_record(keys[position].1, *hash) {
-                        records[position] = Some(found);
-                    }
-                }
+                let store_record = |index, record| records[start + index] = Some(record);
+                memtable.read().find_records(&keys[start..], hashes, store_record);
             }
         });
         if self.count_flushed_entries() > searched_count {

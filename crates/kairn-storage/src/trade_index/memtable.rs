@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{TradeKey, TradeRecord, prefetch_line};
+use kairn_protocol::{TradeDate, TradeKey, TradeRecord, prefetch_line, prefetch_value};
 use parking_lot::RwLock;
 
 use super::{
@@ -63,40 +63,57 @@ impl Memtable {
 
     /// Loads the first slot of each hash. The loads are independent, so their cache misses overlap.
     #[inline]
-    pub(super) fn prefetch(&self, hashes: &[KeyHash]) {
+    fn prefetch(&self, hashes: &[KeyHash]) {
         for hash in hashes {
             prefetch_line(&self.slots, size_of::<u32>() * self.get_first_slot(*hash));
         }
     }
 
-    /// After [`Self::prefetch`]: loads the entry that each hash's first slot may name. A match finds one.
+    /// Calls `visit` with the index and the record of each of `keys` that is present. There are at most
+    /// `PREFETCH_KEYS`. Each pass has one level of cache misses, and they overlap.
     #[inline]
-    pub(super) fn prefetch_entries(&self, hashes: &[KeyHash]) {
-        for hash in hashes {
-            let slot = self.slots[self.get_first_slot(*hash)];
-            if slot != 0 && slot & !POSITION_MASK == (hash.0 as u32) << POSITION_BITS {
-                let end = size_of::<Entry>() * (slot & POSITION_MASK) as usize;
-                [size_of::<Entry>(), 1]
-                    .into_iter()
-                    .for_each(|it| prefetch_line(&self.entries, end - it));
+    pub(super) fn find_records(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        hashes: &[KeyHash],
+        mut visit: impl FnMut(usize, TradeRecord),
+    ) {
+        self.prefetch(hashes);
+        let (mut candidates, mut candidate_count) = ([0; super::PREFETCH_KEYS], 0);
+        for (index, hash) in hashes.iter().enumerate() {
+            if let Some(position) = self.iter_positions(*hash).next() {
+                prefetch_value(&self.entries[position]);
+                candidates[candidate_count] = index;
+                candidate_count += 1;
             }
         }
+        for &index in &candidates[..candidate_count] {
+            self.find_record(keys[index].1, hashes[index])
+                .into_iter()
+                .for_each(|it| visit(index, it));
+        }
+    }
+
+    /// Returns the positions of the entries that may have `hash`.
+    #[inline(always)]
+    fn iter_positions(&self, hash: KeyHash) -> impl Iterator<Item = usize> {
+        let mut index = self.get_first_slot(hash);
+        std::iter::from_fn(move || {
+            while self.slots[index] != 0 {
+                let slot = self.slots[index];
+                index = (index + 1) & (self.slots.len() - 1);
+                if slot & !POSITION_MASK == (hash.0 as u32) << POSITION_BITS {
+                    return Some((slot & POSITION_MASK) as usize - 1);
+                }
+            }
+            None
+        })
     }
 
     #[inline]
     pub(super) fn find_record(&self, key: TradeKey, hash: KeyHash) -> Option<TradeRecord> {
-        let mut index = self.get_first_slot(hash);
-        while self.slots[index] != 0 {
-            let slot = self.slots[index];
-            if slot & !POSITION_MASK == (hash.0 as u32) << POSITION_BITS {
-                let entry = &self.entries[(slot & POSITION_MASK) as usize - 1];
-                if decode_key(entry) == key {
-                    return Some(decode_record(entry));
-                }
-            }
-            index = (index + 1) & (self.slots.len() - 1);
-        }
-        None
+        let mut entries = self.iter_positions(hash).map(|position| &self.entries[position]);
+        entries.find(|entry| decode_key(entry) == key).map(decode_record)
     }
 
     /// Adds `entries`, of which there are at most [`Self::count_free_entries`].
