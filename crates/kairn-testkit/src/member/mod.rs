@@ -101,6 +101,8 @@ pub struct Member {
     /// Once a standby has taken over, a node on a new disk waits to be promoted.
     pub has_failed_over: Mutex<bool>,
     pub recorder: Recorder,
+    /// The requests to stop funding, and to resume it.
+    switch_counts: Mutex<[u64; 2]>,
     plan: Arc<RunPlan>,
     incarnation: watch::Sender<Option<Incarnation>>,
     stream_record: Arc<Mutex<StreamRecord>>,
@@ -137,6 +139,7 @@ impl Member {
             disk_error: None.into(),
             has_failed_over: false.into(),
             recorder: recorder.clone(),
+            switch_counts: Mutex::default(),
             plan: plan.clone(),
             incarnation: watch::Sender::new(None),
             unmatched_trades: Arc::default(),
@@ -335,12 +338,22 @@ impl Member {
         outcome
     }
 
+    /// An action and a fault may switch funding at the same time. The later request then supersedes this one.
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<()> {
+        let count_opposite_requests = || self.switch_counts.lock()[usize::from(!is_enabled)];
+        let earlier_count = count_opposite_requests();
         let set_enabled = |node: MemberNode| async move {
             self.recorder.record_event(Exchange::FundingSwitch { member: self.id, is_enabled });
+            self.switch_counts.lock()[usize::from(is_enabled)] += 1;
             node.set_funding_enabled(is_enabled).await
         };
-        Ok(self.call_node(set_enabled).await?)
+        match self.call_node(set_enabled).await {
+            Err(MemberError::RequestSuperseded) if count_opposite_requests() > earlier_count => {
+                Ok(())
+            }
+            result => result
+                .with_context(|| format!("member {} cannot set funding to {is_enabled}", self.id)),
+        }
     }
 
     /// Stops funding, awaits `while_stopped`, and resumes funding.
