@@ -95,3 +95,23 @@ would then have `MAX_BATCH_TRADES` numbers or more. `SplitRejection` lists an it
 | A clock jump | It stops openings and ends of days, and ends by itself if the clocks return. | Following the ledger's clock, which catches up an hour with each batch, and so opens tomorrow four minutes after a jump. |
 | A jump without a calendar | It stops the due date too. The warning appears only while a trade waits for that. | Ignoring jumps while no trade is dated. The next dated trade would be due at once. |
 | How a split parent leaves | Through `cancelled`, so that the backlog's checksum needs no new rule. | A new list in every statement. |
+
+## The independent check
+
+The auditor's side was written from the rules above, before the ledger's existed. The two then agreed on 2,500 seeded histories with clock jumps, restores and activations, after three changes of the rules themselves: a free
+delivery or a payment may reach a member that stays out of the close; a first calendar starts no earlier than the due date; and `UnknownPredecessor` during a recovery makes the id need a match.
+
+| Finding | Found by | Result |
+|---|---|---|
+| An unmatched successor that its predecessor cancelled stayed in the table of unmatched trades. A match by number got `Duplicate`, and the auditor expected a deferral. | 4 of 200 simulation seeds | The answer is right, and the auditor now expects it. |
+| For the same reason, a replica reported that trade as pending for ten minutes. | Reading, after the above | Fixed in the replica. |
+| `GET /v1/trade` reported a split trade as cancelled once its own record had expired, although every child had settled. | The week test | Reported to the member node. |
+| With `after`, the first submitter can choose both inputs of a 63-bit digest, so about 2^32 hashes find two predecessors whose rows match each other. | Reading; not reproduced | A successor is now matched by its whole terms. |
+
+No run opened a day early, settled a split twice, debited a party without its own submission, or settled a successor first. The simulation detects a planted defect of each kind within nine seeds.
+
+The auditor keeps no id of a settled trade in memory, so an `after` that names one is a claim, which is verified with the other claims about its date's ids.
+
+A scenario has no clock of its own in `simulate`. Its `opening_ms` therefore becomes a calendar whose second day opens on the first day's UTC date, which `validate_calendar` allows for one day only.
+The `mixed` and `opening` workloads use the same calendar. The week test moves real clocks instead, with `faketime`. It first confirmed each jump at once, and failed: a `Freeze` with the leader's earlier estimate came after
+`ConfirmTime`, and took the confirmed time back. It now waits for `time_unconfirmed`, as an operator would.
