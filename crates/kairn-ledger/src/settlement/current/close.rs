@@ -4,20 +4,19 @@ use std::sync::Arc;
 
 use kairn_netting::close::{self, Funding};
 use kairn_protocol::{
-    BatchCounts, BatchReport, CertifiedStatement, Digest, Event, EventBuffer, Exclusion,
-    MerkleTree, StreamId,
+    BatchCounts, BatchReport, CertifiedStatement, Digest, Event, EventBuffer, MerkleTree, StreamId,
 };
 
 use super::{
     CurrentSettlement,
-    freeze::OpenBatch,
-    preparation::{Preparation, is_close_valid},
-    statements::{MemberResult, StatementInputs},
+    closed_batch::{ClosedBatch, Preparation},
+    open_batch::OpenBatch,
+    preparation::is_close_valid,
+    statements::StatementInputs,
 };
 use crate::{
     FinalTotals,
     admitted::{AdmittedClose, AdmittedSettle},
-    book_change::SubmittedTrade,
     member_table::{iter_member_ids, map_members},
     settlement::{
         cover::BatchCover,
@@ -25,19 +24,6 @@ use crate::{
         recording::notify_members,
     },
 };
-
-/// A batch whose result is fixed, and waits for its certificate.
-#[derive(Clone, Debug)]
-pub(super) struct ClosedBatch {
-    pub proposal: Arc<Proposal>,
-    pub final_totals: Arc<FinalTotals>,
-    pub members: Vec<MemberResult>,
-    cancelled: Vec<SubmittedTrade>,
-    tree: MerkleTree,
-    counts: BatchCounts,
-    exclusions: Vec<Exclusion>,
-    is_unfinished: bool,
-}
 
 impl CurrentSettlement {
     pub(super) fn close_funding<T>(

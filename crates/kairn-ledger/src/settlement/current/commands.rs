@@ -8,7 +8,7 @@ use kairn_protocol::{
     build_match_notices,
 };
 
-use super::{CurrentSettlement, Member};
+use super::{CurrentSettlement, member::Member};
 use crate::{
     admitted::{
         AcceptedRow, Action, AdmittedCommand, AdmittedRows, Effect, Reply, Request,

@@ -1,49 +1,26 @@
 //! `Freeze`: fixes a batch's trades and net positions, and sends the funding calls.
 
-use std::sync::Arc;
-
 use kairn_netting::close::{ByMember, CashCall};
 use kairn_protocol::{
-    AssetId, BatchId, BusinessDay, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer,
-    FundingCall, MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
+    AssetId, BatchId, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer, FundingCall,
+    MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
     compute_positions_digest,
 };
-use serde::{Deserialize, Serialize};
 
-use super::{CurrentSettlement, shard_merge::merge_parts, trade_outcomes::OutcomeParts};
+use super::{
+    CurrentSettlement,
+    open_batch::{OpenBatch, OpenCall},
+    shard_merge::merge_parts,
+    trade_outcomes::OutcomeParts,
+};
 use crate::{
     admitted::AdmittedFreeze,
     member_table::iter_member_ids,
     settlement::{
-        cover::{AuthorisationOrigin, BatchCaps},
         progress::{FrozenDigests, Progress, SettlementOutput},
         recording::{Notices, notify_members},
     },
 };
-
-/// A frozen batch whose funding has not closed. The book has its trades.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct OpenBatch {
-    pub batch_id: BatchId,
-    pub business_day: Option<BusinessDay>,
-    pub digests: FrozenDigests,
-    /// By member that was admitted before the `Freeze`, like `caps`.
-    pub calls: Vec<OpenCall>,
-    pub caps: Vec<Option<Arc<BatchCaps>>>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct OpenCall {
-    pub digest: Digest,
-    /// See [`kairn_protocol::StatementExtension::trades_digest`].
-    pub trades_digest: Digest,
-    pub has_trades: bool,
-    /// The number of its non-zero positions, by which the close schedules its statement.
-    pub position_count: u32,
-    gross_purchases: u64,
-    /// That of the member's last authorisation, even if it was removed.
-    pub origin: Option<AuthorisationOrigin>,
-}
 
 impl CurrentSettlement {
     pub(super) fn freeze_batch<T>(

@@ -3,10 +3,13 @@
 mod book;
 mod cap_increases;
 mod close;
+mod closed_batch;
 mod commands;
 mod defaults;
 mod freeze;
 mod funding;
+mod member;
+mod open_batch;
 mod prefetch;
 mod preparation;
 mod shard_merge;
@@ -20,22 +23,21 @@ use std::{
 };
 
 use kairn_protocol::{
-    AssetId, BacklogSummary, BatchId, BlockHasher, CertificateChain, Digest, Event, EventBuffer,
-    Genesis, MemberBacklog, MemberId, Outcome, Principal, StreamId, TradeDate, TradeKey,
-    TradeNumber,
+    AssetId, BatchId, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog,
+    MemberId, Outcome, Principal, StreamId, TradeDate, TradeKey, TradeNumber,
 };
-use serde::{Deserialize, Serialize};
 
 pub(super) use self::snapshot::CurrentSnapshot;
 use self::{
-    book::Book, cap_increases::CapIncreases, close::ClosedBatch, freeze::OpenBatch,
-    preparation::Preparation,
+    book::Book,
+    closed_batch::{ClosedBatch, Preparation},
+    member::Member,
+    open_batch::OpenBatch,
 };
 use super::{
-    cover::BatchCaps,
     exported_state::{ExportedState, ExportedTrade},
     nets::get_debit,
-    progress::{DefaultRecord, Diverged, Proposal, SettlementOptions, SettlementOutput, Step},
+    progress::{Diverged, Proposal, SettlementOptions, SettlementOutput, Step},
     recording::notify_members,
     register::Register,
 };
@@ -46,25 +48,6 @@ use crate::{
     member_table::iter_member_ids,
     sequence_window::SequenceWindow,
 };
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Member {
-    is_suspended: bool,
-    /// Its node has not reported the active rules.
-    is_outdated: bool,
-    /// It missed a funding call, and is not waited for until it reports ready.
-    is_absent: bool,
-    /// See [`kairn_protocol::NodeView::is_funding_enabled`].
-    funding_switch: Option<bool>,
-    cap_increases: CapIncreases,
-    /// Its batch authorisation at the last `CloseFunding`.
-    last_caps: Option<Arc<BatchCaps>>,
-    /// As in its last statement.
-    summary: BacklogSummary,
-    /// The hash of its trades that the collecting batch has accepted.
-    trade_hasher: BlockHasher,
-    last_default: Option<DefaultRecord>,
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct CurrentSettlement {

@@ -11,36 +11,13 @@ use kairn_protocol::{AssetId, MemberId};
 
 use super::{
     CurrentSettlement,
+    closed_batch::Preparation,
     statements::{PreparedStatement, StatementInputs},
 };
 use crate::{
     member_table::{iter_member_ids, map_members},
     settlement::cover::{BatchCaps, BatchCover},
 };
-
-/// What has been prepared for the oldest frozen batch.
-#[derive(Debug, Default)]
-pub(super) enum Preparation {
-    #[default]
-    NotStarted,
-    /// A trade waits, or a balance is too low.
-    Uncovered,
-    /// The statements are by member, and empty until the next step.
-    Covered(Box<Close>, Vec<PreparedStatement>),
-}
-
-impl Preparation {
-    pub fn get_close(&self) -> Option<&Close> {
-        if let Self::Covered(close, _) = self { Some(close) } else { None }
-    }
-}
-
-/// A clone starts again.
-impl Clone for Preparation {
-    fn clone(&self) -> Self {
-        Self::NotStarted
-    }
-}
 
 impl CurrentSettlement {
     /// See [`crate::Settlement::prepare_close`].

@@ -8,7 +8,7 @@ use std::{
 
 use kairn_protocol::{CertificateChain, Outcome, Principal, TradeKey};
 
-use super::{CurrentSettlement, Member, book::BookSnapshot, freeze::OpenBatch};
+use super::{CurrentSettlement, book::BookSnapshot, member::Member, open_batch::OpenBatch};
 use crate::{
     sequence_window::SequenceWindow,
     settlement::{
@@ -19,7 +19,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug)]
-pub(in crate::settlement) struct CurrentSnapshot {
+pub(crate) struct CurrentSnapshot {
     chain: CertificateChain,
     /// The accepted trades, and the settled ones.
     trade_counts: [u64; 2],

@@ -11,9 +11,9 @@ use kairn_protocol::{
 };
 
 use super::{
-    Member,
     book::BatchTrades,
-    freeze::OpenBatch,
+    member::Member,
+    open_batch::OpenBatch,
     shard_merge::merge_parts,
     trade_outcomes::{OutcomeParts, TradeOutcome, merge_outcomes},
 };

@@ -14,7 +14,7 @@ const MAX_RANGE_COUNT: usize = 32;
 
 /// Why a trade is not eligible. If several causes apply, the first one here counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::settlement::current) enum ParkingCause {
+pub(crate) enum ParkingCause {
     Split,
     Cancelled,
     HeldByBoth,
@@ -54,7 +54,7 @@ impl ParkingCause {
 
 /// What finds a trade in a collector or a frozen batch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::settlement::current) struct TradeLocator {
+pub(crate) struct TradeLocator {
     instrument: AssetId,
     pub buyer: MemberId,
     pub seller: MemberId,
@@ -74,7 +74,7 @@ impl TradeLocator {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::settlement::current) struct BatchTrades {
+pub(crate) struct BatchTrades {
     pub batch_id: BatchId,
     /// Whether the batch froze while the network was closed. It then has no trade, and tries no waiting one.
     pub is_closed: bool,

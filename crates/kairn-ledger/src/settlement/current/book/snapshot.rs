@@ -17,7 +17,7 @@ use crate::{
 
 /// It copies the trades of the unsettled batches, and shares all others.
 #[derive(Clone, Debug)]
-pub(in crate::settlement::current) struct BookSnapshot {
+pub(crate) struct BookSnapshot {
     /// The frozen batches, and then the collecting one.
     batches: Vec<BatchSnapshot>,
     backlog: BacklogSnapshot,
