@@ -22,6 +22,15 @@ impl RankedSet {
         self.ranks[self.words.len()] as usize
     }
 
+    /// Returns the keys in ascending order.
+    pub fn iter_keys(&self) -> impl Iterator<Item = usize> {
+        self.words.iter().enumerate().flat_map(|(index, word)| {
+            let rests =
+                std::iter::successors(Some(*word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests.take_while(|it| *it != 0).map(move |it| 64 * index + it.trailing_zeros() as usize)
+        })
+    }
+
     /// Returns the number of keys below `key`, which is at most the bound.
     #[inline]
     pub fn get_rank(&self, key: usize) -> u32 {
@@ -40,6 +49,7 @@ mod tests {
             let is_key = |key: &usize| key % 3 != 1;
             let keys = (0..key_bound).filter(is_key);
             let set = RankedSet::new(key_bound, keys.clone().rev().chain(keys.clone()));
+            assert!(set.iter_keys().eq(keys.clone()));
             assert_eq!(set.count_keys(), keys.count());
             for key in 0..=key_bound {
                 assert_eq!(set.get_rank(key) as usize, (0..key).filter(is_key).count());

@@ -6,7 +6,7 @@
 use kairn_protocol::MemberId;
 
 use super::{
-    Context,
+    Context, ShardState,
     shard_state::State,
     slots::ItemId,
     solver::{Solver, get_cash_slot},
@@ -15,6 +15,7 @@ use crate::{
     Parallelism,
     close::{Blocker, frozen::iter_members},
     gridlock::{Candidate, Problem, compute_operation_limit, resolve_gridlock},
+    ranked_set::RankedSet,
 };
 
 /// The flow is solved if the value that waits for cash exceeds the deficits by this part of the batch,
@@ -52,6 +53,56 @@ impl Context<'_> {
     }
 }
 
+/// One shard's input of the flow. It has only the positions of its candidates, in the order of their slots.
+struct FlowPart {
+    candidates: Vec<Candidate>,
+    /// By candidate: its item.
+    indexes: Vec<u32>,
+    slacks: Vec<i128>,
+    /// By member: how the slack of its cash differs from that of the shards' selection.
+    cash_changes: Vec<i128>,
+}
+
+impl FlowPart {
+    /// See [`Solver::solve_flow`].
+    fn new(context: &Context, shard: &ShardState, sample_step: Option<u32>) -> Self {
+        let (is_covered, step) = (sample_step.is_some(), sample_step.unwrap_or(1));
+        let states = (0u32..).zip(&shard.states).filter(|(index, state)| match state {
+            State::Selected => step == 1 || index.is_multiple_of(step),
+            _ => matches!(state, State::Blocked(_)),
+        });
+        let indexes = Vec::from_iter(states.map(|(index, _)| index));
+        let items = indexes.iter().map(|index| shard.get_item(*index));
+        let slots = items.flat_map(|item| [item.buyer_slot as usize, item.seller_slot as usize]);
+        let slots = RankedSet::new(shard.table.slots.len(), slots);
+        let mut slacks = Vec::from_iter(slots.iter_keys().map(|it| shard.table.slots[it].slack));
+        let mut cash_changes = vec![0; context.roles.len()];
+        let candidates = indexes.iter().map(|&index| {
+            let item = shard.get_item(index);
+            let is_selected = shard.states[index as usize] == State::Selected;
+            let buyer_position = slots.get_rank(item.buyer_slot as usize);
+            let seller_position = slots.get_rank(item.seller_slot as usize);
+            if is_selected && !is_covered {
+                slacks[seller_position as usize] += i128::from(item.quantity);
+                slacks[buyer_position as usize] -= i128::from(item.quantity);
+                cash_changes[item.buyer.to_index()] += i128::from(item.amount);
+                cash_changes[item.seller.to_index()] -= i128::from(item.amount);
+            }
+            Candidate {
+                amount: item.amount,
+                quantity: item.quantity,
+                buyer_position,
+                seller_position,
+                buyer: item.buyer,
+                seller: item.seller,
+                weight: context.get_weight(item) as u8,
+                is_selected: is_selected && is_covered,
+            }
+        });
+        Self { candidates: candidates.collect(), indexes, slacks, cash_changes }
+    }
+}
+
 /// The steps on all shards.
 impl Solver<'_, '_> {
     /// Returns whether the members that have been short of cash have a large part of the sales.
@@ -84,48 +135,24 @@ impl Solver<'_, '_> {
     /// [`Self::choose_sample_step`], or `None` if a slot is still short. The flow is then compared with the
     /// locked items alone. Returns the numbers of candidates and of operations.
     pub fn solve_flow(&mut self, sample_step: Option<u32>, parallelism: Parallelism) -> (u64, u64) {
-        let (is_covered, step) = (sample_step.is_some(), sample_step.unwrap_or(1));
         let context = self.context;
-        let slot_starts = self.shards.iter().scan(0, |start, shard| {
-            Some(std::mem::replace(start, *start + shard.table.slots.len() as u32))
+        let parts = context.batch.map_shards(parallelism, &*self.shards, |shard| {
+            FlowPart::new(context, shard, sample_step)
         });
-        let inputs: Vec<_> = self.shards.iter().zip(slot_starts).collect();
-        let parts = parallelism.map(inputs, |(shard, slot_start)| {
-            let mut slacks: Vec<_> = shard.table.slots.iter().map(|slot| slot.slack).collect();
-            let mut cash_changes = vec![0; context.roles.len()];
-            let capacity = shard.states.len() / step as usize;
-            let (mut candidates, mut indexes) =
-                (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-            let items = shard.frozen.items.iter().chain(&shard.loaded).zip(&shard.states);
-            for ((item, state), index) in items.zip(0u32..) {
-                let is_sampled =
-                    *state == State::Selected && (step == 1 || index.is_multiple_of(step));
-                if !is_sampled && !matches!(state, State::Blocked(_)) {
-                    continue;
-                }
-                if *state == State::Selected && !is_covered {
-                    slacks[item.seller_slot as usize] += i128::from(item.quantity);
-                    slacks[item.buyer_slot as usize] -= i128::from(item.quantity);
-                    cash_changes[item.buyer.to_index()] += i128::from(item.amount);
-                    cash_changes[item.seller.to_index()] -= i128::from(item.amount);
-                }
-                indexes.push(index);
-                candidates.push(Candidate {
-                    amount: item.amount,
-                    quantity: item.quantity,
-                    buyer_position: slot_start + item.buyer_slot,
-                    seller_position: slot_start + item.seller_slot,
-                    buyer: item.buyer,
-                    seller: item.seller,
-                    weight: context.get_weight(item) as u8,
-                    is_selected: *state == State::Selected && is_covered,
-                });
-            }
-            (candidates, slacks, cash_changes, indexes)
-        });
-        let (candidates, slacks, cash_changes, indexes): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
-            parts.into_iter().collect();
-        let mut candidates = candidates.concat();
+        let mut candidates = Vec::with_capacity(parts.iter().map(|it| it.candidates.len()).sum());
+        let mut slacks = Vec::with_capacity(parts.iter().map(|it| it.slacks.len()).sum());
+        let (mut cash_changes, mut indexes) = (Vec::new(), Vec::new());
+        for part in parts {
+            let start = slacks.len() as u32;
+            candidates.extend(part.candidates.iter().map(|it| Candidate {
+                buyer_position: start + it.buyer_position,
+                seller_position: start + it.seller_position,
+                ..*it
+            }));
+            slacks.extend(part.slacks);
+            cash_changes.push(part.cash_changes);
+            indexes.push(part.indexes);
+        }
         let cash_slacks = self.cash.slots.iter().enumerate();
         let cash_slacks = cash_slacks.map(|(member, slot)| {
             slot.slack + cash_changes.iter().map(|it| it[member]).sum::<i128>()
@@ -133,7 +160,7 @@ impl Solver<'_, '_> {
         let problem = Problem {
             candidates: &candidates,
             cash_slacks: &cash_slacks.collect::<Vec<_>>(),
-            securities_slacks: &slacks.concat(),
+            securities_slacks: &slacks,
             free_delivery_value: context.mean_amount,
             operation_limit: compute_operation_limit(candidates.len()),
         };

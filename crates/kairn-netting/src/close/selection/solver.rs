@@ -428,8 +428,12 @@ impl<'s, 'a> Solver<'s, 'a> {
     pub fn list_purchases(&mut self, slot: SlotId) {
         let lists = self.cash.get_lists_mut(slot.index);
         if !std::mem::replace(&mut lists.has_all_debits, true) {
+            let buyer = MemberId(slot.index as u16);
+            lists
+                .debits
+                .reserve_exact(self.shards.iter().map(|it| it.iter_purchases(buyer).count()).sum());
             for (shard, state) in (0..).zip(&*self.shards) {
-                let purchases = state.iter_purchases(MemberId(slot.index as u16));
+                let purchases = state.iter_purchases(buyer);
                 lists.debits.extend(purchases.map(|index| ItemId { shard, index }));
             }
         }
