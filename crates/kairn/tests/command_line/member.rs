@@ -1,5 +1,6 @@
 //! A member's day, from a CSV file to a verified statement.
 
+mod business_day;
 mod outcomes;
 
 use std::process::{Child, Stdio};
