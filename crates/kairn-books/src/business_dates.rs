@@ -54,9 +54,13 @@ impl BusinessDates {
 
     /// Returns the number of business days from `due_date` to the last one that has opened, or `None` if that is
     /// earlier. Every date before the stream's first counts as a business day.
+    #[inline]
     pub fn compute_age(&self, due_date: TradeDate) -> Option<u16> {
+        if due_date > *self.open_dates.last()? {
+            return None;
+        }
         let index = self.open_dates.partition_point(|date| *date < due_date);
-        let day_count = (self.open_dates.len() - index).checked_sub(1)? as u16;
+        let day_count = (self.open_dates.len() - index - 1) as u16;
         let first_date = self.first_batches.first()?.1;
         Some(day_count + first_date.0.saturating_sub(due_date.0))
     }

@@ -191,6 +191,9 @@ struct Row {
     trade_date: TradeDate,
     /// Formats 1 and 2 stored a boolean, which has the encoding of the first flag.
     flags: u8,
+    /// A copy from the optional terms, or 0, in bytes that would be padding. Decoding them takes most of a scan's time.
+    #[serde(skip)]
+    settlement_date: TradeDate,
 }
 
 /// Trades in ascending order of number.
@@ -215,7 +218,12 @@ struct StoredRows {
 impl From<StoredRows> for Rows {
     fn from(StoredRows { rows, trade_ids }: StoredRows) -> Self {
         let search_keys = rows.iter().map(|row| row.number.index_in_batch()).collect();
-        Self { rows, trade_ids, search_keys }
+        let mut rows = Self { rows, trade_ids, search_keys };
+        for index in 0..rows.row_count() {
+            let date = rows.get_optional_terms(index).and_then(|terms| terms.settlement_date);
+            rows.rows[index].settlement_date = date.unwrap_or_default();
+        }
+        rows
     }
 }
 
@@ -284,7 +292,7 @@ impl Rows {
 
     #[inline]
     pub(crate) fn get_settlement_date(&self, index: usize) -> Option<TradeDate> {
-        self.get_optional_terms(index)?.settlement_date
+        Some(self.rows[index].settlement_date).filter(|date| date.0 > 0)
     }
 
     #[inline]
@@ -343,6 +351,11 @@ impl Rows {
             id_end: self.trade_ids.len() as u64,
             trade_date,
             flags,
+            settlement_date: trade
+                .optional_terms
+                .as_ref()
+                .and_then(|terms| terms.settlement_date)
+                .unwrap_or_default(),
         });
     }
 

@@ -128,10 +128,10 @@ impl BooksSnapshot {
             if !trade.is_own_submission {
                 self.add_agreement_use(&mut exposures, terms.counterparty, terms.amount);
             }
-            if !roll_reason.is_some_and(is_shortage)
-                && let Some(optional) = table.get_rows().get_optional_terms(index)
-            {
-                if let Some(date) = optional.settlement_date.filter(|date| *date > due_date) {
+            if !roll_reason.is_some_and(is_shortage) {
+                let rows = table.get_rows();
+                if let Some(date) = rows.get_settlement_date(index).filter(|date| *date > due_date)
+                {
                     let exposure = exposures.dates.entry(date).or_default();
                     match parking_reason {
                         None => exposure.net.add_trade(&terms),
@@ -139,7 +139,8 @@ impl BooksSnapshot {
                     }
                     continue;
                 }
-                if let Some(id) = optional.after.filter(|_| parking_reason.is_none())
+                if let Some(id) = rows.get_optional_terms(index).and_then(|terms| terms.after)
+                    && parking_reason.is_none()
                     && pending_ids
                         .get_or_insert_with(|| self.find_pending_predecessors())
                         .contains(&id)
