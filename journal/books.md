@@ -86,6 +86,5 @@ their cache misses, and rebuilding the index when most of it is removed.
 - A batch in which 3 million trades settle misses 250 ms by the books alone, at 75 ns a trade.
 - The index doubles in one step, which is the 134 ms. The first instruction after a freeze or a statement copies the maps of instructions: about 50 ms for 500,000.
 - No event names the members that have not reported rules 6. For a counterparty above every member in its agreements, a new trade shows `suspended` only if a statement gave it that reason.
-- The certified digest of a batch's trades does not cover optional terms, and the daily statement lacks them. A dated trade is also an *earlier* trade when it settles, so one with a date four days later would be kept as late.
 - A daily statement gives a pending trade the reason of the last statement that listed it, which a later deposit can outdate.
 - A converted checkpoint has no cover, so the node shows no shortfall until the next statement. It also lacks the revoked agreements.

@@ -242,6 +242,8 @@ def play_week(week):
     week.expect_settlement(tuesday, short_sale, remainder)
     assert dealer.wait_for_settlement("SHORT", wednesday).status == "split"
     assert week.close_day(tuesday) == no_fails
+    # The node's record of the split has expired by now.
+    assert dealer.wait_for_settlement("SHORT", wednesday).status == "split"
 
 
 def test_week_settles_each_trade_once_on_its_date(clock, network):

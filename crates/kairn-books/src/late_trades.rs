@@ -14,6 +14,8 @@ const MAX_REMAINING_DAYS: u16 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LateTrade {
     pub trade: BookedTrade,
+    /// The submitted trade, if `trade` is a child.
+    pub root: Option<BookedTrade>,
     pub final_batch: BatchId,
     pub state: FinalState,
 }
@@ -63,6 +65,7 @@ impl Books {
             let batch = &self.checkpoint.extension.late_trades.0[&final_batch];
             LateTrade {
                 trade: batch.rows.get_trade(index),
+                root: batch.rows.is_child(index).then(|| batch.rows.get_root(index)),
                 final_batch,
                 state: batch.states[index],
             }

@@ -13,21 +13,23 @@ pub(super) type KnownState = (BookedTrade, TradeState, Option<BatchId>);
 /// Returns the pending and the recently ended trades whose root has `trade_id`, of any date.
 fn list_family(books: &Books, trade_id: &TradeId) -> Vec<KnownState> {
     let key = trade_id.compute_key();
-    let late = books.list_late_trades(key).into_iter().map(|late| {
+    let (mut family, mut roots) = (Vec::new(), Vec::new());
+    for late in books.list_late_trades(key) {
         let state = match late.state {
             FinalState::Settled => TradeState::Settled,
             FinalState::Cancelled => TradeState::Cancelled,
             FinalState::Split => TradeState::Split,
         };
-        (late.trade, state, Some(late.final_batch))
-    });
-    let mut family = Vec::from_iter(late);
+        family.push((late.trade, state, Some(late.final_batch)));
+        roots.extend(late.root);
+    }
     for child in books.list_pending_children(key) {
         family.push((child.trade, TradeState::Pending, None));
-        let root = books.find_root(child.trade.number).expect("the child is pending");
-        if books.find_pending(root.number).is_none()
-            && family.iter().all(|it| it.0.number != root.number)
-        {
+        roots.extend(books.find_root(child.trade.number));
+    }
+    // The record of a root expires before those of its descendants.
+    for root in roots.into_iter().filter(|root| books.find_pending(root.number).is_none()) {
+        if family.iter().all(|(trade, ..)| trade.number != root.number) {
             family.push((root, TradeState::Split, None));
         }
     }

@@ -138,7 +138,7 @@ pub(super) async fn get_trade(
     let children = list_child_ids(&books, &id, number);
     drop(books);
     // One replica gave `status`. The books are certified, so they overrule it.
-    let (status, final_batch) = match (status, &pending) {
+    let (mut status, final_batch) = match (status, &pending) {
         (_, None) if let Some((_, state, final_batch)) = known => (state, final_batch),
         (TradeStatus::Pending, _) | (_, Some(_)) => (TradeState::Pending, None),
         (TradeStatus::Settled(batch_id), None) => (TradeState::Settled, Some(batch_id)),
@@ -148,6 +148,12 @@ pub(super) async fn get_trade(
     if let (None, Some(batch_id)) = (booked, final_batch) {
         wait_for_archive(&node, ARCHIVE_TIMEOUT).await;
         booked = read_archive(&node, move |mut reader| reader.find_trade(number, batch_id)).await?;
+        if status == TradeState::Cancelled
+            && booked.is_some_and(|it| it.optional_terms.is_some_and(|terms| terms.allows_partial))
+            && read_archive(&node, move |mut reader| reader.is_split(number, batch_id)).await?
+        {
+            status = TradeState::Split;
+        }
     }
     let details = resolve_names(&node, |names| TradeDetails {
         trade_id: trade_id.clone(),

@@ -1,6 +1,8 @@
 //! Orders the rows of one request, so that the ledger accepts each predecessor before its successors.
 
-use std::{collections::HashMap, hash::Hash};
+use std::hash::Hash;
+
+use hashbrown::HashMap;
 
 /// Takes the date and id of each row, and those of its predecessor. Returns `None` if each predecessor precedes
 /// its successors already.

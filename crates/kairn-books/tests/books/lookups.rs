@@ -35,8 +35,12 @@ fn trade_that_settles_after_a_long_wait_is_found_for_a_retention_window() {
     run_batch_after_days(&mut network, 1);
     let trade = read_books(&network, BUYER).find_pending_by_key(TODAY, keys[1]).unwrap().trade;
     network.deposit(BUYER, AssetId::CASH, 1000);
-    let late =
-        LateTrade { trade, final_batch: BatchId(3), state: kairn_books::FinalState::Settled };
+    let late = LateTrade {
+        trade,
+        root: None,
+        final_batch: BatchId(3),
+        state: kairn_books::FinalState::Settled,
+    };
     for (day_count, expected) in [(9, &[late][..]), (14, &[late]), (15, &[])] {
         run_batch_after_days(&mut network, day_count);
         for books in [read_books(&network, BUYER), restart_books(&network)] {

@@ -79,9 +79,8 @@ fn decide_expired_row(
     let pending = find_pending_trade(books, (trade_date, trade_id.compute_key()));
     let find_final_trade = || {
         let mut trades = books.list_late_trades(trade_id.compute_key()).into_iter();
-        Some(convert_trade(
-            trades.find(|it| it.trade.trade_date == trade_date && it.trade.link.is_none())?.trade,
-        ))
+        let late = trades.find(|it| it.trade.trade_date == trade_date)?;
+        Some(convert_trade(late.root.unwrap_or(late.trade)))
     };
     let find_missing_item = |number, instruction| {
         let mut family = books.iter_family(trade_date, trade_id.compute_key());

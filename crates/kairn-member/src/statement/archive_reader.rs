@@ -177,6 +177,20 @@ impl ArchiveReader {
             .and_then(|it| it.trades?.find_trade(number)))
     }
 
+    /// Returns whether the trade `number`, which the ledger reports as cancelled in `final_batch`, was split. For a split
+    /// trade, the ledger reports the batch that ended its last descendant.
+    pub fn is_split(
+        &mut self,
+        number: TradeNumber,
+        final_batch: BatchId,
+    ) -> Result<bool, ReadError> {
+        let Some((record, statement)) = self.read_batch(final_batch)? else { return Ok(false) };
+        let own_rows = self.read_trades(number.batch_id(), final_batch)?.and_then(|it| it.trades);
+        let mut parents =
+            own_rows.iter().chain(&record.trades).flat_map(|rows| rows.iter_parents());
+        Ok(!statement.cancelled.contains(number) || parents.any(|parent| parent == number))
+    }
+
     /// Returns the last `max_count` trades that `batches` ended, newest first, with their final batches.
     pub fn list_newest_trades(
         &mut self,

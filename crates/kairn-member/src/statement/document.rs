@@ -24,29 +24,58 @@ use super::{
 };
 use crate::statement::views::{
     BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, MovementView, PendingLine,
+    TradeView,
 };
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
-#[derive(Default)]
-pub(super) struct SectionDigest {
-    hasher: BlockHasher,
-    buffer: Vec<u8>,
-    pub line_count: usize,
+/// An item of one of a statement's long arrays.
+pub(super) trait Line: Serialize {
+    /// Returns which optional fields the line has. Its binary encoding omits the others, and has no field names.
+    fn list_present_fields(&self) -> impl Serialize {}
 }
 
-impl PartialEq for SectionDigest {
-    fn eq(&self, other: &Self) -> bool {
-        self.hasher == other.hasher
+impl Line for MovementView {}
+
+impl Line for FinalTradeLine {
+    fn list_present_fields(&self) -> impl Serialize {
+        list_trade_fields(&self.trade)
     }
 }
 
+impl Line for PendingLine {
+    fn list_present_fields(&self) -> impl Serialize {
+        let Self { trade, roll_reason: _, age_days, at_fault, wait_reason } = self;
+        (list_trade_fields(trade), age_days.is_some(), at_fault.is_some(), wait_reason.is_some())
+    }
+}
+
+/// The pattern names every field, so that a new one cannot be missed.
+fn list_trade_fields(trade: &TradeView) -> [bool; 6] {
+    #[rustfmt::skip]
+    let TradeView {
+        trade_id: _, trade_date: _, trade_number: _, batch_id: _, buyer: _, seller: _, isin: _, quantity: _, amount: _,
+        settlement_date, kind, after, after_trade_date, allows_partial, parent_number,
+    } = trade;
+    [
+        settlement_date.is_some(),
+        kind.is_dvp(),
+        after.is_some(),
+        after_trade_date.is_some(),
+        *allows_partial,
+        parent_number.is_some(),
+    ]
+}
+
+#[derive(Default, PartialEq)]
+pub(super) struct SectionDigest {
+    hasher: BlockHasher,
+    pub line_count: usize,
+}
+
 impl SectionDigest {
-    /// It hashes the line as JSON. The binary encoding has no field names, so with omitted fields it is ambiguous.
-    pub fn add_line(&mut self, line: &impl Serialize) {
-        self.buffer.clear();
-        serde_json::to_writer(&mut self.buffer, line).expect("a line has only string keys");
-        self.hasher.add_value(&serde_bytes::Bytes::new(&self.buffer));
+    pub fn add_line(&mut self, line: &impl Line) {
+        self.hasher.add_value(&(line.list_present_fields(), line));
         self.line_count += 1;
     }
 }
