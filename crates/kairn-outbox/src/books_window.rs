@@ -7,6 +7,8 @@ use std::{collections::VecDeque, time::Duration};
 
 /// The speed is an average over about this much of the books' time.
 const SPEED_PERIOD: Duration = Duration::from_secs(1);
+/// The most weight that earlier pages keep. Books that the limit has left idle would remember one stall for long.
+const MAX_WEIGHT: f64 = 0.8;
 /// The books' time also covers the counterparties' trades, so a node with few rows measures a low speed.
 const MIN_LIMIT_ROWS: usize = 1 << 14;
 
@@ -50,7 +52,7 @@ impl BooksWindow {
         let (row_count, (rows, seconds)) =
             (std::mem::take(&mut self.page_row_count), &mut self.recent);
         if let Some(duration) = duration.filter(|_| row_count > 0 || *rows > 0.0) {
-            let weight = SPEED_PERIOD.div_duration_f64(SPEED_PERIOD + duration);
+            let weight = SPEED_PERIOD.div_duration_f64(SPEED_PERIOD + duration).min(MAX_WEIGHT);
             *rows = *rows * weight + row_count as f64;
             *seconds = *seconds * weight + duration.as_secs_f64();
         }
@@ -73,6 +75,16 @@ mod tests {
             sequence += 1;
         }
         sequence - first_sequence
+    }
+
+    #[test]
+    fn limit_recovers_from_one_slow_page() {
+        let mut window = BooksWindow::default();
+        for (sequence, duration_ms) in (1..).zip([10, 3_000].into_iter().chain([10; 24])) {
+            window.record_answer(sequence, 10_000, true);
+            window.record_page(Some(Duration::from_millis(duration_ms)), Duration::from_secs(1));
+        }
+        assert!(count_allowed_groups(&mut window, 100) > 700);
     }
 
     #[test]

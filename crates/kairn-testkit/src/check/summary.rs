@@ -134,6 +134,24 @@ impl BatchSummary {
         digest.insert(xxh3_64_with_seed(&trade.number.0.to_le_bytes(), is_cancelled.into()));
     }
 
+    /// Takes the fields that an [`super::OutcomeFold`] sets from `source`.
+    pub(crate) fn copy_outcomes(&mut self, source: &Self) {
+        Self {
+            finalised: self.finalised,
+            bought: self.bought,
+            sold: self.sold,
+            unsettled_purchases: self.unsettled_purchases,
+            unsettled_sales: self.unsettled_sales,
+            cancelled_count: self.cancelled_count,
+            first_attempt_count: self.first_attempt_count,
+            settled_net: self.settled_net,
+            rolled_net: self.rolled_net,
+            called_net: self.called_net,
+            unsettled_count: self.unsettled_count,
+            ..
+        } = *source;
+    }
+
     pub(crate) fn add_child(&mut self, hash: u64, has_parent_of_batch: bool) {
         self.children.insert(hash);
         self.early_child_count += u64::from(has_parent_of_batch);

@@ -7,6 +7,7 @@ mod http;
 mod instructions;
 mod load;
 mod matching;
+mod statement_trades;
 mod stream_record;
 mod submitted_trade;
 mod timeline;
@@ -163,9 +164,10 @@ impl Member {
             return (policy, None);
         }
         let stream_record = self.stream_record.clone();
-        stream_record.lock().waiting_net.get_or_insert_default();
+        stream_record.lock().statement_trades.fold_queue().waiting_net.get_or_insert_default();
         let decide_funding = move |member, call: &FundingCall| {
-            let call = &stream_record.lock().add_waiting_trades(call);
+            let trades = stream_record.lock().statement_trades.clone();
+            let call = &trades.fold_queue().waiting_net.get_or_insert_default().add_to_call(call);
             let decision = plan.get_workload()?.decide_funding(member, call)?;
             let checksum = compute_checksum(&(decision.cash_cap, &decision.delivery_caps));
             recorder.record_event(Exchange::FundingDecision {

@@ -1,33 +1,21 @@
 //! Folds what a member's node sees of its event stream into the member's summary and the record.
 
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::Arc;
 
-use kairn_member::{BatchTrades, BookedTrade, Books, Observer, SettledBatch, TradeOutcome};
-use kairn_platform::LowPriority;
+use kairn_member::{BookedTrade, Books, Observer, SettledBatch};
 use kairn_protocol::*;
 use parking_lot::Mutex;
 
 use super::{
-    Member, SubmittedTrade, UnmatchedTrades, ack_record::NumberRanges, waiting_net::WaitingNet,
+    Member, SubmittedTrade, UnmatchedTrades, ack_record::NumberRanges,
+    statement_trades::StatementTrades,
 };
 use crate::{
-    check::{AssetDigest, BatchSummary, CalledTrades, OutcomeFold, get_batch, hash_trade},
+    check::{AssetDigest, BatchSummary, get_batch, hash_trade},
     clock::RunClock,
     record::{Exchange, Recorder, compute_checksum, hash_command},
     run::EventSender,
 };
-
-/// Hashing a statement's trades takes longer than verifying it. On the members' threads it would
-/// delay the statements of the other members of this process, which in a deployment have their own
-/// machines. So one thread of low priority does it afterwards.
-static CHECK_QUEUE: LazyLock<mpsc::Sender<Arc<Mutex<StreamRecord>>>> = LazyLock::new(|| {
-    let (sender, records) = mpsc::channel::<Arc<Mutex<StreamRecord>>>();
-    std::thread::spawn(move || {
-        LowPriority::Background.apply_to_thread();
-        records.iter().for_each(|record| record.lock().record_queued_trades());
-    });
-    sender
-});
 
 /// An event's log index, and its index among the member's events of that entry.
 type StreamPosition = (LogIndex, u32);
@@ -42,49 +30,19 @@ pub(super) struct StreamRecord {
     pub has_agreements: bool,
     pub cash_deposit_count: usize,
     pub batches: Vec<BatchSummary>,
-    /// The trades of verified statements that `batches` does not include yet.
-    pub queued_trades: Vec<(BatchId, CalledTrades, BatchTrades)>,
-    pub outcomes: OutcomeFold,
-    /// Present from the start of a node whose funding the workload decides.
-    pub waiting_net: Option<WaitingNet>,
+    /// It has the fields of `batches` that depend on the statements' trades.
+    pub statement_trades: Arc<StatementTrades>,
     pub movements: AssetDigest,
     pub last_position: StreamPosition,
 }
 
-fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
+pub(super) fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
     let submitter = if booked.is_own_submission { member } else { booked.terms.counterparty };
     let id_hash = SubmittedTrade::from_booked(booked).hash_id();
     hash_trade(id_hash, &booked.terms.to_trade(member, booked.number), submitter)
 }
 
 impl StreamRecord {
-    fn record_queued_trades(&mut self) {
-        for (batch_id, called, trades) in std::mem::take(&mut self.queued_trades) {
-            self.outcomes.start_batch(get_batch(&mut self.batches, batch_id), called);
-            for (booked, outcome) in trades.iter() {
-                let status = match outcome {
-                    TradeOutcome::Settled => TradeStatus::Settled(batch_id),
-                    TradeOutcome::Cancelled => TradeStatus::Cancelled(batch_id),
-                    TradeOutcome::Rolled(_) => TradeStatus::Pending,
-                };
-                if let Some(waiting_net) = &mut self.waiting_net {
-                    waiting_net.record_outcome(booked.number, booked.terms, outcome);
-                }
-                let (member, batches) = (self.member, &mut self.batches);
-                let trade = booked.terms.to_trade(member, booked.number);
-                let compute_hash = || hash_booked_trade(&booked, member);
-                self.outcomes.add_trade(batches, member, &trade, status, compute_hash);
-            }
-            self.outcomes.finish_batch(get_batch(&mut self.batches, batch_id));
-        }
-    }
-
-    /// See [`WaitingNet::add_to_call`].
-    pub fn add_waiting_trades(&mut self, call: &FundingCall) -> FundingCall {
-        self.record_queued_trades();
-        self.waiting_net.get_or_insert_default().add_to_call(call)
-    }
-
     fn record_command(&mut self, recorded: &RecordedCommand) {
         match &recorded.outcome {
             Outcome::Applied(Receipt::Rows(results)) => {
@@ -107,8 +65,10 @@ impl StreamRecord {
 
     /// Returns the batches, completed with the pending trades of `books`, and the movements.
     pub fn summarise(&mut self, books: &Books) -> (Vec<BatchSummary>, AssetDigest) {
-        self.record_queued_trades();
         let mut batches = self.batches.clone();
+        for (batch, folded) in batches.iter_mut().zip(&self.statement_trades.fold_queue().batches) {
+            batch.copy_outcomes(folded);
+        }
         for booked in books.iter_pending(TradeNumber(0)).map(|pending| pending.trade) {
             let batch = get_batch(&mut batches, booked.number.batch_id());
             batch.pending.insert(hash_booked_trade(&booked, self.member));
@@ -230,7 +190,6 @@ impl Observer for StreamObserver {
     fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
         let (member, certificate) = (self.member, &settled.certified.certificate);
         let BatchResult { batch_id, close_time_ms, .. } = certificate.result;
-        let copy_trades = || (batch_id, CalledTrades::new(settled.call), settled.trades.clone());
         self.record_once(log_index, |record| {
             let batch = get_batch(&mut record.batches, batch_id);
             if let Some(clock) = record.clock {
@@ -238,16 +197,15 @@ impl Observer for StreamObserver {
                 batch.finality_us = clock.measure_finality_us(close_time_ms);
             }
             batch.add_statement(member, settled.call, settled.statement, certificate);
-            record.queued_trades.push(copy_trades());
-            CHECK_QUEUE.send(self.record.clone()).expect("the checking thread never ends");
+            record.statement_trades.push_statement(member, settled);
+            record.statement_trades.fold_in_background();
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
         });
         if self.recorder.is_enabled() {
             let trade_checksum = self.is_detailed.then(|| {
-                let queued_trades = vec![copy_trades()];
-                let mut record = StreamRecord { member, queued_trades, ..Default::default() };
-                record.record_queued_trades();
-                get_batch(&mut record.batches, batch_id).hash_outcomes()
+                let trades = StatementTrades::default();
+                trades.push_statement(member, settled);
+                get_batch(&mut trades.fold_queue().batches, batch_id).hash_outcomes()
             });
             let checksum = compute_checksum(settled.certified);
             self.recorder.record_event(Exchange::Booked {
