@@ -67,3 +67,13 @@ The price of the last choice: a member near the share that becomes heavy in a bu
 [Rules 6](rules-6.md#stages) need a queue before `Settlement` that memory bounds, but the leader still stopped all trades after one second's work. At 1,000,000/s on one replica it proposed none for 1.5 s of a close.
 The window is now three seconds' work, and four for light members, within the million trades a core that `Admission` may be ahead. Under overload heavy members still fill only a quarter of a second.
 The leader now also counts as overloaded when 256 KiB have waited for half a second, because matches by number are too short to reach the earlier threshold.
+
+## The dealer on separate machines
+
+With the first section's changes, 750,000/s met target B's limits. At 1,000,000/s the dealer answered 280,000 rows a second until its first statement, and then 100,000 or fewer, with idle cores. It never recovered.
+
+| Cause | How it was found | Change |
+|---|---|---|
+| The load driver's checker held the lock of the node's observer while it hashed a statement's trades. The books stood still for that time, which grew with the backlog. | By reading, after the log had placed the stall right behind each statement. The first trace had hidden it in the time of `apply_page`. | The checker has a lock of its own. |
+| The limit on unbooked rows averaged the books' speed over their busy time. One stall cut the limit, and books that the limit left idle forgot the stall slowly. | By reading; `limit_recovers_from_one_slow_page` | Earlier pages keep at most 80% of their weight at each page. |
+| The books' lock is fair. A reader in a busy task is granted it, and holds it until that task is polled. | The trace: up to 0.85 s a second of waiting, while the driver's task generated its backlog of rows | A lookup that must wait gets a task of its own. |

@@ -6,7 +6,11 @@ use kairn_client::{Client, DirectoryCache};
 use kairn_outbox::RequestOrder;
 use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId, RequestVersion};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, RwLock, watch};
+use tokio::{
+    sync::{Notify, RwLock, watch},
+    task::JoinError,
+};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Books, Observer,
@@ -136,16 +140,25 @@ impl Context {
         self.disk.environment.run_blocking(move || read(&books)).await
     }
 
-    /// Like [`Self::read_books`], for `lookup_count` lookups. A few run on the caller's thread, because no page can
-    /// be applied while another thread wakes up.
+    /// Like [`Self::read_books`], for `lookup_count` lookups. No page can be applied from the moment that a waiting
+    /// reader is granted the lock, so a few lookups wait for neither a blocking thread nor the caller's busy task.
     pub(crate) async fn look_up_trades<T: Send + 'static>(
         &self,
         lookup_count: usize,
         read: impl FnOnce(&Books) -> T + Send + 'static,
     ) -> T {
-        match lookup_count {
-            ..=MAX_INLINE_LOOKUPS => read(&*self.books.read().await),
-            _ => self.read_books(read).await,
+        if lookup_count > MAX_INLINE_LOOKUPS {
+            return self.read_books(read).await;
+        } else if let Ok(books) = self.books.try_read() {
+            return read(&books);
+        }
+        let books = self.books.clone();
+        let task = tokio::spawn(async move { read(&*books.read().await) });
+        match AbortOnDropHandle::new(task).await.map_err(JoinError::try_into_panic) {
+            Ok(value) => value,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down.
+            Err(Err(_)) => std::future::pending().await,
         }
     }
 

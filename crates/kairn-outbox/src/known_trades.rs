@@ -84,7 +84,9 @@ impl UnmatchedTrades {
         let [current, previous] = &mut self.generations;
         let age = now - *self.generation_start.get_or_insert(now);
         if age >= GENERATION_DURATION || current.len() >= MAX_GENERATION_TRADES {
-            (*previous, self.generation_start) = (std::mem::take(current), Some(now));
+            // Growing would rehash the table under the outbox's lock.
+            let next = Generation::with_capacity_and_hasher(current.len(), Default::default());
+            (*previous, self.generation_start) = (std::mem::replace(current, next), Some(now));
         }
         let key = known.id_hash.add_date(known.trade.trade_date);
         current.insert(key, (known.number, known.trade.terms, known.optional_terms));
