@@ -12,6 +12,7 @@ mod retries;
 mod rules_6;
 mod sources;
 mod tampered_backlog;
+mod tampered_business_day;
 mod tampered_close;
 mod tampered_commands;
 mod tampered_control;

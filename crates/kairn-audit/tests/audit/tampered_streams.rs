@@ -22,7 +22,7 @@ fn build_traded_network(limit: AgreementLimit) -> Network {
 
 /// Returns the violation if the only row of the last command had got `result`.
 #[track_caller]
-fn audit_last_result(network: Network, result: RowResult) -> ViolationKind {
+pub fn audit_last_result(network: Network, result: RowResult) -> ViolationKind {
     audit_last_edit(network, |chunk, _| {
         let Outcome::Applied(Receipt::Rows(results)) = &mut chunk.get_last_command_mut().outcome
         else {
@@ -33,7 +33,7 @@ fn audit_last_result(network: Network, result: RowResult) -> ViolationKind {
 }
 
 #[track_caller]
-fn assert_last_result(network: Network, expected_result: RowResult, wrong_result: RowResult) {
+pub fn assert_last_result(network: Network, expected_result: RowResult, wrong_result: RowResult) {
     let kind = audit_last_result(network, wrong_result);
     assert!(
         matches!(kind, WrongRowResult { expected, .. } if expected == expected_result),
@@ -51,7 +51,7 @@ fn assert_expected_receipt(kind: ViolationKind, receipt: Receipt) {
     assert!(matches!(&kind, WrongReceipt { expected, .. } if **expected == receipt), "{kind:?}");
 }
 
-fn build_acceptance(number: TradeNumber, is_unmatched: bool) -> RowResult {
+pub fn build_acceptance(number: TradeNumber, is_unmatched: bool) -> RowResult {
     RowResult::Accepted { number, is_unmatched }
 }
 
