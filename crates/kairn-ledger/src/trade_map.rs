@@ -216,6 +216,22 @@ impl<T: Clone> TradeMap<T> {
         &mut self.last_page.insert((page_key, Box::new(Page::with_capacity(capacity)))).1
     }
 
+    /// Moves all entries of `later` here. Each of its pages must follow all of this map's.
+    pub fn append(&mut self, mut later: Self) {
+        let Some((first_key, _)) = later.iter_pages(0).next() else { return };
+        assert!(
+            self.iter_pages(first_key).next().is_none(),
+            "the maps overlap at page {first_key}"
+        );
+        if let Some((key, page)) = std::mem::replace(&mut self.last_page, later.last_page) {
+            self.page_keys.insert(key);
+            self.pages.insert(key, page.into());
+        }
+        self.page_keys.append(&mut later.page_keys);
+        self.pages.extend(later.pages);
+        self.length += later.length;
+    }
+
     #[inline]
     pub fn remove(&mut self, number: TradeNumber) -> Option<T> {
         self.remove_if(number, |_| true)
@@ -374,6 +390,19 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn appended_maps_equal_one_map() {
+        let numbers = [0..5_000, 8_192..8_192, 8_192..8_200, 20_000..30_000];
+        let mut map = TradeMap::default();
+        for range in numbers.clone() {
+            let mut later = TradeMap::default();
+            later.extend(range.map(|number| (TradeNumber(number), number)));
+            map.append(later);
+        }
+        assert!(map.iter().map(|(_, value)| *value).eq(numbers.into_iter().flatten()));
+        assert_eq!((map.len(), map.get(TradeNumber(4_999))), (15_008, Some(&4_999)));
+    }
 
     #[test]
     fn equals_an_ordered_map_and_leaves_its_clones_unchanged() {

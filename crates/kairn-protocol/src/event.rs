@@ -281,6 +281,10 @@ impl EventBuffer {
         self.ends.push((stream, self.bytes.len()));
     }
 
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
     /// Appends an event that is already encoded.
     #[inline]
     pub fn push_encoded(&mut self, stream: StreamId, event: &[u8]) {

@@ -123,16 +123,45 @@ impl Collector {
         self.edges.prefetch_pair(trade.buyer, trade.seller);
     }
 
-    /// Moves all trades of `others` here.
-    pub fn append_all(&mut self, others: Vec<Self>, parallelism: Parallelism) {
-        let mut parts = Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::new()));
-        for other in others {
-            self.edges.add_edges(&other.edges, 1);
-            parts.iter_mut().zip(other.shards).for_each(|(parts, shard)| parts.push(shard.records));
-        }
-        parallelism.map(self.shards.iter_mut().zip(parts), |(shard, parts)| {
-            shard.records.reserve_exact(parts.iter().map(Vec::len).sum());
-            parts.into_iter().for_each(|records| shard.records.extend_from_slice(&records));
+    /// Like [`Self::add`] of the trades of each source in turn. It calls `iter_trades` twice for each, so that
+    /// it can write every trade once, where it stays.
+    pub fn add_sources<'a, S: Sync, I: Iterator<Item = EligibleTrade>>(
+        &mut self,
+        sources: &'a [S],
+        iter_trades: impl Fn(&'a S) -> I + Send + Sync,
+        parallelism: Parallelism,
+    ) {
+        let totals = parallelism.map(sources, |source| {
+            let (mut edges, mut counts) = (CashEdges::default(), [0; SHARD_COUNT]);
+            iter_trades(source).for_each(|trade| {
+                edges.update(&Record::from_trade(&trade), 1);
+                counts[get_shard(trade.trade.instrument)] += 1;
+            });
+            (edges, counts)
+        });
+        totals.iter().for_each(|(edges, _)| self.edges.add_edges(edges, 1));
+        let count_added =
+            |index: usize| totals.iter().map(|(_, counts)| counts[index]).sum::<usize>();
+        let shards = self.shards.iter_mut().enumerate();
+        let mut free_ranges =
+            parallelism.map_largest_first(shards, count_added, |(index, shard)| {
+                let start = shard.records.len();
+                shard.records.reserve_exact(count_added(index));
+                shard.records.resize(start + count_added(index), Record::default());
+                &mut shard.records[start..]
+            });
+        let outputs = totals.iter().map(|(_, counts)| {
+            let ranges = free_ranges.iter_mut().zip(counts);
+            Vec::from_iter(
+                ranges.map(|(free, count)| free.split_off_mut(..*count).into_iter().flatten()),
+            )
+        });
+        parallelism.map(sources.iter().zip(outputs), |(source, mut outputs)| {
+            iter_trades(source).for_each(|trade| {
+                let output = outputs[get_shard(trade.trade.instrument)].next();
+                *output.expect("a source has the same trades each time") =
+                    Record::from_trade(&trade);
+            })
         });
     }
 

@@ -52,7 +52,7 @@ fn restore_backlog(backlog: &Backlog, parallelism: Parallelism) -> Backlog {
     Backlog::restore(snapshot, parallelism).unwrap()
 }
 
-/// Collects the trades in another order, and in two collectors.
+/// Collects the trades in another order, and some of them in bulk.
 fn restore_batch(
     batch: &FrozenBatch,
     traffic: &mut Traffic,
@@ -60,10 +60,15 @@ fn restore_batch(
 ) -> FrozenBatch {
     let mut trades: Vec<_> = batch.iter_trades().collect();
     trades.shuffle(&mut traffic.rng);
-    let mut collectors = [Collector::default(), Collector::default()];
-    trades.iter().for_each(|it| collectors[traffic.rng.random_range(0..2)].add(it.0));
-    let [mut collector, other] = collectors;
-    collector.append_all(vec![other], Parallelism::Sequential);
+    let mut sources = [Vec::new(), Vec::new()];
+    trades.iter().for_each(|it| sources[traffic.rng.random_range(0..2)].push(it.0));
+    let mut collector = Collector::default();
+    sources[0].iter().for_each(|trade| collector.add(*trade));
+    collector.add_sources(
+        &Vec::from_iter(sources[1].chunks(7)),
+        |it| it.iter().copied(),
+        parallelism,
+    );
     let mut restored = collector.freeze(batch.batch_id(), batch.member_count(), parallelism);
     for (trade, _) in trades.into_iter().filter(|(_, is_withdrawn)| *is_withdrawn) {
         assert_eq!(restored.withdraw(&trade.trade), Some(trade));

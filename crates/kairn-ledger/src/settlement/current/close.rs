@@ -25,6 +25,9 @@ use crate::{
     },
 };
 
+/// About the most that a certificate and a Merkle proof take. It only sizes a buffer.
+const MAX_PROOF_BYTES: usize = 2048;
+
 impl CurrentSettlement {
     pub(super) fn close_funding<T>(
         &mut self,
@@ -166,6 +169,7 @@ impl CurrentSettlement {
         proposal.check_certificate(&chain)?;
         self.chain = chain;
         self.settled_trade_count += counts.settled_count + counts.cancelled_count;
+        events.reserve_bytes(members.iter().map(|it| it.statement.len() + MAX_PROOF_BYTES).sum());
         for (member, result) in iter_member_ids().zip(&members) {
             let (proof, statement) =
                 (tree.build_proof(member.to_index()), result.statement.clone());

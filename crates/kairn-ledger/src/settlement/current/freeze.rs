@@ -150,9 +150,9 @@ impl CallInputs {
         let Self { batch_id, close_time_ms, .. } = *self;
         let (mut lists, end) =
             (<[TradeNumberSet; 2]>::default(), TradeNumber::new(batch_id.next(), 0));
-        for outcome in self.listed.collect_outcomes(member) {
-            lists[usize::from(outcome.get_reason().is_some())].push(outcome.get_number(end));
-        }
+        self.listed.iter_outcomes(member).for_each(|outcome| {
+            lists[usize::from(outcome.get_reason().is_some())].push(outcome.get_number(end))
+        });
         let [earlier, omitted] = lists;
         let cash_position = Position { asset: AssetId::CASH, net: cash.position };
         let cash_position = (cash_position.net != 0).then_some(cash_position);

@@ -57,6 +57,12 @@ impl OutcomeParts {
         }))
     }
 
+    /// Like [`Self::collect_outcomes`], without a copy.
+    pub fn iter_outcomes(&self, member: MemberId) -> impl Iterator<Item = TradeOutcome> {
+        self.0.iter().for_each(|part| prefetch_line(part.get(member), 0));
+        self.0.iter().flat_map(move |part| part.get(member)).copied()
+    }
+
     /// Returns the outcomes of `member`, in the order of the parts.
     pub fn collect_outcomes(&self, member: MemberId) -> Vec<TradeOutcome> {
         let parts = self.0.iter().map(|part| part.get(member));

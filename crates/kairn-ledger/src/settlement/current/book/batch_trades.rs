@@ -127,16 +127,17 @@ impl BatchTrades {
 
     #[inline]
     pub(super) fn add_trade(&mut self, trade: &Trade) {
-        self.add_locator(trade.number, TradeLocator::new(trade));
+        if trade.number.batch_id() == self.batch_id {
+            self.add_own_trade(trade.number);
+        } else {
+            self.earlier.insert(trade.number, TradeLocator::new(trade));
+        }
     }
 
+    /// Like [`Self::add_trade`], for a trade that this batch accepted.
     #[inline]
-    pub(super) fn add_locator(&mut self, number: TradeNumber, locator: TradeLocator) {
-        if number.batch_id() == self.batch_id {
-            self.causes[number.index_in_batch() as usize] = None;
-        } else {
-            self.earlier.insert(number, locator);
-        }
+    pub(super) fn add_own_trade(&mut self, number: TradeNumber) {
+        self.causes[number.index_in_batch() as usize] = None;
     }
 
     /// Notes that the trade is not in this batch, whether or not it was.

@@ -90,8 +90,16 @@ impl DuePages {
         self.pages.iter().map(|page| page.tags.len()).sum()
     }
 
+    #[inline]
+    pub fn iter_trades(&self) -> impl Iterator<Item = DatedTrade> {
+        self.pages
+            .iter()
+            .flat_map(|page| (0..page.tags.len()).map(|index| page.get_trade(self.page_key, index)))
+    }
+
     /// Visits the trades in ascending order of number.
-    pub fn visit_trades(self, mut visit: impl FnMut(DatedTrade)) {
+    #[inline]
+    pub fn visit_sorted_trades(self, mut visit: impl FnMut(DatedTrade)) {
         // By offset: the index of the trade's page plus 1, and its index there.
         let mut positions = [(0u16, 0u16); 1 << PAGE_BITS];
         for (page, page_number) in self.pages.iter().zip(1..) {

@@ -2,11 +2,8 @@
 
 use std::io;
 
-use kairn_netting::{
-    Parallelism,
-    close::{Collector, EligibleTrade},
-};
-use kairn_protocol::{BatchId, TradeDate, TradeNumber};
+use kairn_netting::{Parallelism, close::EligibleTrade};
+use kairn_protocol::{BatchId, Trade, TradeDate, TradeNumber};
 
 use super::{
     Book, NO_AGE, ParkedTrade, ParkingCause,
@@ -54,13 +51,33 @@ impl Schedule {
     }
 }
 
-/// The due trades of one range of numbers. Both lists ascend.
+/// The due trades of one range of numbers, in ascending order.
 #[derive(Default)]
-struct DueTrades {
-    collector: Collector,
-    collected: Vec<(TradeNumber, TradeLocator)>,
+struct DueLists {
+    /// The eligible trades that earlier batches accepted, and those that the collecting one did.
+    earlier: TradeMap<TradeLocator>,
+    own: Vec<TradeNumber>,
     /// The trades that may have another cause, or an age.
     remaining: Vec<SubmittedTrade>,
+}
+
+impl DueLists {
+    #[inline]
+    fn add_trade(
+        &mut self,
+        submitted: SubmittedTrade,
+        is_eligible: bool,
+        collecting_batch: BatchId,
+    ) {
+        let number = submitted.trade.number;
+        if !is_eligible {
+            self.remaining.push(submitted);
+        } else if number.batch_id() == collecting_batch {
+            self.own.push(number);
+        } else {
+            self.earlier.insert(number, TradeLocator::new(&submitted.trade));
+        }
+    }
 }
 
 impl Book {
@@ -118,42 +135,43 @@ impl Book {
         if pages.is_empty() {
             return;
         }
-        let tasks = parallelism.map(divide_pages(pages), |pages| self.sort_due_trades(pages));
-        let (collectors, lists): (_, Vec<_>) =
-            tasks.into_iter().map(|it| (it.collector, (it.collected, it.remaining))).unzip();
-        let (collected, remaining): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
-        let list_trades = || {
-            // Appending is faster than inserting among the trades that joined before.
-            let joined = std::mem::take(&mut self.collecting.earlier);
-            collected
-                .into_iter()
-                .flatten()
-                .for_each(|(number, it)| self.collecting.add_locator(number, it));
-            self.collecting
-                .earlier
-                .extend(joined.iter().map(|(number, locator)| (number, *locator)));
+        let (tasks, batch_id) = (divide_pages(pages), self.collecting.batch_id);
+        let is_available = &self.is_available;
+        let is_eligible = |DatedTrade { submitted, needs_evaluation }: &DatedTrade| {
+            let Trade { buyer, seller, .. } = submitted.trade;
+            !needs_evaluation && is_available[buyer.to_index()] && is_available[seller.to_index()]
         };
-        parallelism.join(list_trades, || self.collector.append_all(collectors, parallelism));
-        for submitted in remaining.into_iter().flatten() {
+        self.collector.add_sources(
+            &tasks,
+            |pages| {
+                pages.iter().flat_map(DuePages::iter_trades).filter(is_eligible).map(|dated| {
+                    let SubmittedTrade { trade, is_submitted_by_buyer } = dated.submitted;
+                    EligibleTrade { trade, age: NO_AGE, is_submitted_by_buyer }
+                })
+            },
+            parallelism,
+        );
+        let lists = parallelism.map(tasks, |pages| {
+            let mut lists = DueLists::default();
+            for page in pages {
+                page.visit_sorted_trades(|dated| {
+                    lists.add_trade(dated.submitted, is_eligible(&dated), batch_id)
+                });
+            }
+            lists
+        });
+        // Few trades have joined before, so those are inserted among the due ones.
+        let (joined, mut remaining) = (std::mem::take(&mut self.collecting.earlier), Vec::new());
+        for lists in lists {
+            self.collecting.earlier.append(lists.earlier);
+            lists.own.into_iter().for_each(|number| self.collecting.add_own_trade(number));
+            remaining.extend(lists.remaining);
+        }
+        self.collecting.earlier.extend(joined.iter().map(|(number, locator)| (number, *locator)));
+        for submitted in remaining {
             let age = self.schedule.ages.remove(submitted.trade.number).unwrap_or(NO_AGE);
             self.place_trade(ParkedTrade { submitted, age, is_unmatched: false });
         }
-    }
-
-    fn sort_due_trades(&self, pages: Vec<DuePages>) -> DueTrades {
-        let capacity = pages.iter().map(DuePages::count_trades).sum();
-        let mut due = DueTrades { collected: Vec::with_capacity(capacity), ..DueTrades::default() };
-        for page in pages {
-            page.visit_trades(|DatedTrade { submitted, needs_evaluation }| {
-                let SubmittedTrade { trade, is_submitted_by_buyer } = submitted;
-                if needs_evaluation || !self.are_parties_available(&trade) {
-                    return due.remaining.push(submitted);
-                }
-                due.collector.add(EligibleTrade { trade, age: NO_AGE, is_submitted_by_buyer });
-                due.collected.push((trade.number, TradeLocator::new(&trade)));
-            });
-        }
-        due
     }
 }
 
