@@ -220,7 +220,7 @@ def test_reason_of_a_pending_trade_is_current_and_fits_a_phone(network, page, tm
     network.run_command("funding", "stop", "--as", BUYER)
     network.submit_trade()
     expect_outage(page, "authorises no batch")
-    reason = page.locator("#pending .badge").last
+    reason = page.locator("#pending td:has(.badge)").first.locator(".badge").last
     for arguments, expected in [
         (["pending", "--as", BUYER], "not authorised by us"),
         (["hold", TRADE_ID, "--as", BUYER], "held by us"),
