@@ -77,3 +77,26 @@ With the first section's changes, 750,000/s met target B's limits. At 1,000,000/
 | The load driver's checker held the lock of the node's observer while it hashed a statement's trades. The books stood still for that time, which grew with the backlog. | By reading, after the log had placed the stall right behind each statement. The first trace had hidden it in the time of `apply_page`. | The checker has a lock of its own. |
 | The limit on unbooked rows averaged the books' speed over their busy time. One stall cut the limit, and books that the limit left idle forgot the stall slowly. | By reading; `limit_recovers_from_one_slow_page` | Earlier pages keep at most 80% of their weight at each page. |
 | The books' lock is fair. A reader in a busy task is granted it, and holds it until that task is polled. | The trace: up to 0.85 s a second of waiting, while the driver's task generated its backlog of rows | A lookup that must wait gets a task of its own. |
+
+## A pause without an end
+
+With 2,048 members at 100,000/s on separate machines, the dealer once waited 5.4 s while the network served the others. The logs show no cause. By reading, one fits: the leader pauses heavy trades for a slow replica until
+that is within 40 ms, but light trades go on, so it may never get that close. A pause now ends after 200 ms (`replica_that_stays_behind_pauses_heavy_trades_only_briefly`).
+A lost group would give the same time, because a gateway repeats one after 4 to 5 s and a group above 32 KiB is not hedged. No way to lose one was found. The run was not repeated.
+
+## Funding on a slow network
+
+The timeout starts when the replicas have published the calls, so the delay of starved gateways still counted against the members. The leader cannot see that delay, but it sees its effect: most members are late together.
+If half of them need over a quarter of the timeout, funding now stays open until no answer has arrived for a quarter of it, and for three timeouts at most. One late member (F361) does not trigger that, and F359 has the same bound as before.
+It is shown only in virtual time. It does not help the members of one slow gateway, which move to a replica instead.
+
+## The limit of a batch
+
+A batch now takes only what fits beside the unsettled trades of earlier batches, at 256 bytes each. Runs here took about 230. The floor is a 64th of the limit, and light members may exceed it by a 16th.
+So one member's unpayable trades slow the other heavy members, but only once memory is nearly full, and [the backlog is still not bounded](bugs/K9-starved-replica-memory.md).
+
+| Not built | Why |
+|---|---|
+| A limit from the resident size | The allocator keeps freed memory, so that size never falls. |
+| A limit from the measured time of a close | The windows already follow the measured speed of both stages, and the limit by cores bound no run here. |
+| Stop only the members with the most unsettled trades | The leader can stop only a whole stream, with its matches, so two members could block each other for ever. It needs a quota in the ledger. |

@@ -29,6 +29,8 @@ That the first run of all had this cause was not shown. F86, which is fixed, was
 The wait that is needed grows with the member's lag, and soon exceeds the batch interval of 10 s. A member that does not answer would cost everybody that wait. Pacing the counterparties was not built: only the member knows
 its booking rate, so it needs a new message, and a queue for each counterparty in the submitters' outboxes.
 
+**Mitigations.** The books are faster, a node limits its own rows to their speed, and funding stays open while a slow network delivers answers ([overload](../overload.md)). A node that is too slow for its counterparties' trades alone is still excluded.
+
 **Why it is open.** The leader cannot tell a slow member from one that stalls on purpose, so waiting for it would let any member delay every batch. Slowing its counterparties would let it throttle them.
 No trade is lost or settled wrongly.
 

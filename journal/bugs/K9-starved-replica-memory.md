@@ -32,4 +32,6 @@ After 40 s a funded member submitted one.
 throttles the others. A limit for each submitter exists already, as `max_pending_trades`. A bound on the sum needs the backlog on disk. No trade is lost or settled wrongly.
 The fix of [K4](K4-matched-overload-collapses.md) removed one source of rolled trades.
 
-**Test.** `rolled_trades_count_against_the_limit_of_a_batch` is expected to fail. It counts unsettled trades, and not bytes.
+**Mitigation.** The limit with a floor is now built, because light members have their own tier and pass it ([overload](../overload.md#the-limit-of-a-batch)). The backlog still grows at the floor's rate.
+
+**Test.** `rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades` covers the mitigation. It replaces a test of the strict bound, which was expected to fail.

@@ -3,6 +3,7 @@
 //! The funding timeout runs while members can read the calls. An interruption, which is an outage or a
 //! change of leader, restarts it, and after an outage members first get time to reconnect. From a batch's
 //! second interruption on, the total time counts too, so that a repeated fault cannot keep funding open.
+//! If most members are slow, the delay is the network's, and funding stays open while answers keep arriving.
 //! A member that keeps missing the timeout gets a shorter one ([`LateMembers`]).
 //!
 //! No result depends on this module, and none of its state is replicated. See `journal/funding-timeouts.md`.
@@ -123,9 +124,25 @@ struct BatchWait {
     interruption_count: u32,
     /// `readable_ms` when half of the members had answered.
     half_answered_ms: Option<u64>,
+    /// The number of answers, and `readable_ms` at the last one.
+    last_answer: Option<(usize, u64)>,
     /// `readable_ms` when only members with the shorter timeout were left.
     others_answered_ms: Option<u64>,
     expiry: Option<Expiry>,
+}
+
+impl BatchWait {
+    /// Returns whether half of the members answered within the shorter timeout.
+    fn has_prompt_answers(&self, timeout_ms: u64) -> bool {
+        self.half_answered_ms.is_some_and(|it| it <= timeout_ms / SHORT_TIMEOUT_DIVISOR)
+    }
+
+    /// Returns the `readable_ms` until which a slow network may still be delivering answers.
+    fn find_answers_end_ms(&self, timeout_ms: u64) -> u64 {
+        let last_answer = self.last_answer.filter(|_| !self.has_prompt_answers(timeout_ms));
+        let end_ms = last_answer.map_or(0, |it| it.1 + timeout_ms / SHORT_TIMEOUT_DIVISOR);
+        end_ms.min(timeout_ms * MAX_READABLE_TIMEOUTS)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -187,8 +204,9 @@ impl FundingTimers {
         let short_end_ms = self.wait.others_answered_ms.filter(|_| interruption_count == 0);
         let short_end_ms = short_end_ms.map(|it| it + timeout_ms / SHORT_TIMEOUT_DIVISOR);
         let total_end_ms = (interruption_count >= 2).then(|| self.compute_total_limit(timeout_ms));
+        let answers_remaining_ms = count_until(self.wait.find_answers_end_ms(timeout_ms));
         let candidates = [
-            whole_remaining_ms.map(|it| (it, Expiry::WholeTimeout)),
+            whole_remaining_ms.map(|it| (it.max(answers_remaining_ms), Expiry::WholeTimeout)),
             short_end_ms.map(|it| (count_until(it), Expiry::ShortTimeout)),
             total_end_ms.map(|it| (count_until(it), Expiry::Interruptions)),
         ];
@@ -212,6 +230,8 @@ impl FundingTimers {
         if answers.batch_id != view.batch_id || answers.answered.is_empty() {
             return;
         }
+        wait.last_answer.take_if(|(count, _)| *count < answers.answered.len());
+        wait.last_answer.get_or_insert((answers.answered.len(), wait.readable_ms));
         if answers.answered.len() >= answers.awaited.len() {
             wait.half_answered_ms.get_or_insert(wait.readable_ms);
         }
@@ -234,9 +254,7 @@ impl FundingTimers {
         if answers.batch_id != wait.batch_id {
             return;
         }
-        let max_answered_ms = view.timeout_ms / SHORT_TIMEOUT_DIVISOR;
-        let is_prompt = wait.interruption_count == 0
-            && wait.half_answered_ms.is_some_and(|it| it <= max_answered_ms);
+        let is_prompt = wait.interruption_count == 0 && wait.has_prompt_answers(view.timeout_ms);
         if is_prompt && wait.expiry.is_some() {
             self.late_members.record_late_answers(answers);
         }
@@ -338,6 +356,17 @@ mod tests {
         leader.run_batches(2, &[20, 20, NEVER_MS]);
         let expected_ms = [520, 520, 520, 520, 1_500, 1_500, 1_500, 1_500];
         assert_eq!(leader.run_batches(8, &[20, 20, 1_500]), expected_ms);
+    }
+
+    #[test]
+    fn funding_stays_open_while_a_slow_network_delivers_answers() {
+        let run_batch = |delays_ms: &[u64]| Leader::default().run_batch(delays_ms, |_| true);
+        let slow_ms = Vec::from_iter((0..20).map(|index| 1_500 + 400 * index));
+        assert_eq!(run_batch(&slow_ms[..5]), 3_100);
+        assert_eq!(run_batch(&[1_500, 1_900, NEVER_MS]), 2_400);
+        assert_eq!(run_batch(&slow_ms), MAX_READABLE_TIMEOUTS * TIMEOUT_MS);
+        // Where half of the members are prompt, the others cannot extend the timeout.
+        assert_eq!(run_batch(&[&[20; 5], &slow_ms[..5]].concat()), TIMEOUT_MS);
     }
 
     #[test]

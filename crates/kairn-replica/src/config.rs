@@ -47,6 +47,9 @@ pub struct Tuning {
     /// The bytes of old history per second that all clients together may read while trades arrive, for
     /// each core of the replica, less half a core.
     pub history_bytes_per_second_per_core: u64,
+    /// As the unsettled trades near this number, this replica admits smaller batches while it leads. With 0 it is
+    /// what fits the smallest replica's memory.
+    pub max_unsettled_trades: u64,
     /// A snapshot is due after this many log bytes, or the last snapshot's size if that is larger.
     pub snapshot_interval_bytes: u64,
     /// A snapshot is also due after this many batches.
@@ -78,6 +81,7 @@ impl Default for Tuning {
             broadcast_bytes_per_second: 768 << 10,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
+            max_unsettled_trades: 0,
             snapshot_interval_bytes: 64 << 20,
             snapshot_interval_batches: 60,
             min_free_disk_bytes: 1 << 30,

@@ -11,6 +11,10 @@ const BASE_MEMORY_BYTES: u64 = 1 << 30;
 /// The memory for each trade of a full batch, with three batches in flight and an exclusion.
 const MEMORY_BYTES_PER_TRADE: u64 = 768;
 const MIN_BATCH_TRADES: u64 = 2_000_000;
+/// A replica's memory holds the unsettled trades of this many full batches.
+const UNSETTLED_BATCHES: u64 = 3;
+/// However large the backlog is, a batch keeps this fraction of its limit. New trades may be what pays for it.
+const MIN_LIMIT_DIVISOR: u64 = 64;
 /// This fraction of a batch is available from its start, for bursts. Under overload the busiest members
 /// take it, and every member's share is lower by this fraction for the rest of the batch.
 const BURST_DIVISOR: u64 = 64;
@@ -29,6 +33,18 @@ pub fn compute_batch_limit(core_count: usize, max_count: u64, is_paused: bool) -
         return max_count;
     }
     max_count.min(TRADES_PER_CORE * core_count as u64 - RESERVED_TRADES)
+}
+
+/// Returns the unsettled trades that fit a replica whose result of [`fit_batch_to_memory`] is `max_batch_trades`.
+pub fn fit_unsettled_to_memory(max_batch_trades: u64) -> u64 {
+    max_batch_trades.saturating_mul(UNSETTLED_BATCHES)
+}
+
+/// Lowers `limit` so that the batch fits beside the `earlier_count` unsettled trades of earlier batches.
+pub fn fit_batch_to_backlog(limit: u64, earlier_count: u64, max_unsettled_count: u64) -> u64 {
+    max_unsettled_count
+        .saturating_sub(earlier_count)
+        .clamp(limit.div_ceil(MIN_LIMIT_DIVISOR), limit)
 }
 
 /// Returns how many of `limit` trades the collecting batch may hold at the Unix time `time_ms`.

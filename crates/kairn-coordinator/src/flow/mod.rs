@@ -13,7 +13,10 @@ mod tiered_queue;
 mod windows;
 
 pub use self::{
-    batch_limit::{compute_batch_allowance, compute_batch_limit, fit_batch_to_memory},
+    batch_limit::{
+        compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog, fit_batch_to_memory,
+        fit_unsettled_to_memory,
+    },
     expected_matches::ExpectedMatches,
     fair_queue::{FairQueue, LaneId},
     ordered_queue::{OrderedQueue, StreamItem},

@@ -26,6 +26,8 @@ const STANDING_QUEUE_MS: u64 = 500;
 const LIGHT_RESERVE_BYTES: u64 = 1 << 20;
 /// Commands other than trade groups have their own window, so that they never wait for trades.
 const OTHER_WINDOW_BYTES: u64 = 2 << 20;
+/// Light trades go on during a pause, so the replica may never get close enough to end it.
+const MAX_PAUSE_MS: u64 = 200;
 /// After a pause for a replica outside the majority, there is none for this many times as long.
 const PAUSE_SPACING_FACTOR: u64 = 2;
 
@@ -192,7 +194,7 @@ impl Windows {
             None if is_overloaded && 2 * lag_bytes > 3 * size && now_ms >= self.next_pause_ms => {
                 self.pause_start_ms = Some(now_ms);
             }
-            Some(start_ms) if 2 * lag_bytes <= size => {
+            Some(start_ms) if 2 * lag_bytes <= size || now_ms - start_ms >= MAX_PAUSE_MS => {
                 self.pause_start_ms = None;
                 self.next_pause_ms = now_ms + PAUSE_SPACING_FACTOR * (now_ms - start_ms);
             }
@@ -292,6 +294,27 @@ mod tests {
         assert_eq!(measure_stall_ms(Windows::default(), STANDING_QUEUE_BYTES), [250, 4_110]);
         let windows = Windows { max_settlement_bytes: 200 * ENTRY_BYTES, ..Windows::default() };
         assert_eq!(measure_stall_ms(windows, 0), [1_500, 2_110]);
+    }
+
+    #[test]
+    fn replica_that_stays_behind_pauses_heavy_trades_only_briefly() {
+        let (mut windows, mut pauses_ms) = (Windows::default(), Vec::new());
+        for index in 1..=500_u64 {
+            let sum = windows.record_proposal(EntryBytes { trades: ENTRY_BYTES, other: 0 });
+            windows.record_commit(Some(index), sum);
+            // The majority falls behind once, which starts a pause.
+            let applied = if (100..120).contains(&index) { 100 } else { index };
+            let progress = NetworkProgress {
+                majority: StageIndexes { admission: applied, settlement: applied },
+                serving_admission: index.saturating_sub(30),
+                ..NetworkProgress::default()
+            };
+            let credit = windows.compute_credit(&progress, 0, 10 * index);
+            pauses_ms.extend(
+                (credit.allows_light_trades && !credit.allows_trades).then_some(10 * index),
+            );
+        }
+        assert!(pauses_ms.last().is_some_and(|time_ms| *time_ms < 1_400), "{pauses_ms:?}");
     }
 
     #[test]

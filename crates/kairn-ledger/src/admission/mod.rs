@@ -436,6 +436,13 @@ impl Admission {
         self.accepted_trade_count
     }
 
+    /// Returns the accepted trades that are not known to be final, or 0 before rules 6.
+    pub fn count_unsettled_trades(&self) -> u64 {
+        let Some(intake) = &self.intake else { return 0 };
+        let members = (0..self.directory.member_count() as u16).map(MemberId);
+        members.map(|member| intake.agreements.count_pending_trades(member)).sum()
+    }
+
     pub fn collecting_trade_count(&self) -> u32 {
         self.pipeline.collecting_trade_count
     }

@@ -7,7 +7,7 @@ use kairn_api::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
     Credit, EntryBytes, LaneId, NetworkProgress, OrderedQueue, StreamItem, Windows,
-    compute_batch_allowance, compute_batch_limit,
+    compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog, fit_unsettled_to_memory,
 };
 use kairn_gateway::BundledCommand;
 use kairn_http::{Hop, HopStats};
@@ -369,7 +369,14 @@ fn limit_to_batch_room(
     let limit = compute_batch_limit(node.core_count, max_count, view.is_paused);
     let time = node.consensus.get_majority_time();
     let time_ms = time.map_or_else(|| node.consensus.get_own_time_ms(), |time| time.time_ms);
-    let allowance = compute_batch_allowance(limit, &view, time_ms);
+    let max_unsettled_count = match node.config.tuning.max_unsettled_trades {
+        0 => progress.max_batch_trades.map_or(u64::MAX, fit_unsettled_to_memory),
+        count => count,
+    };
+    let earlier_count =
+        admission.unsettled_trade_count.saturating_sub(admission.collecting_trade_count);
+    let reduced_limit = fit_batch_to_backlog(limit, earlier_count, max_unsettled_count);
+    let allowance = compute_batch_allowance(reduced_limit, &view, time_ms);
     let proposed_count = windows.count_trade_bytes_after(admission.index) / TYPICAL_TRADE_BYTES;
     // At its own limit the ledger refuses, which tells the member why.
     if admission.collecting_trade_count < ledger_limit {

@@ -280,6 +280,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     node.admission_progress.send_modify(|progress| {
         progress.index = index;
         progress.collecting_trade_count = admission.collecting_trade_count().into();
+        progress.unsettled_trade_count = admission.count_unsettled_trades();
         progress.accepted_trade_count = admission.accepted_trade_count();
         progress.max_batches_in_flight =
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());

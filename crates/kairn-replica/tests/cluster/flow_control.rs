@@ -285,19 +285,39 @@ async fn matches_keep_up_above_the_quota_for_repeated_trades() {
     assert!(unmatched_count <= 20, "{unmatched_count} of 160 groups are unmatched");
 }
 
-/// The leader's limit, which is what fits a replica's memory, counts only a batch's new trades.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K9")]
-async fn rolled_trades_count_against_the_limit_of_a_batch() {
-    let fixture = Fixture::start_network(RULES_VERSION, 3).await;
+async fn rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades() {
+    let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
+    let replicas = [1, 2, 3].map(ReplicaId);
+    for replica in replicas {
+        fixture.cluster.get_machine(replica).config.tuning.max_unsettled_trades = 20 * GROUP_TRADES;
+    }
+    install_settlement_delay(&mut fixture, &replicas).await;
     limit_batch_to_groups(&fixture, 10).await;
     revoke_standing_cap(&fixture).await;
-    let flood = submit_flood(fixture.members[0].clone(), 80);
-    let _ = tokio::time::timeout(Duration::from_secs(20), flood).await;
-    let status = fixture.operator.get_status().await.unwrap();
-    let unsettled_count = status.accepted_trade_count - status.settled_trade_count;
-    // Three batches can be in flight.
-    assert!(unsettled_count <= 4 * 10 * GROUP_TRADES, "known issue K9: {unsettled_count} trades");
+    let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };
+    fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    let first_batch = fixture.operator.get_status().await.unwrap().pipeline.collecting_batch();
+    let check_limit = async {
+        sleep_ms(12_000).await;
+        let status = fixture.operator.get_status().await.unwrap();
+        let unsettled_count = status.accepted_trade_count - status.settled_trade_count;
+        // Each batch still takes one entry, which has three groups.
+        let batch_count = status.pipeline.collecting_batch().0 - first_batch.0 + 1;
+        let expected = 20 * GROUP_TRADES..=(20 + 3 * batch_count) * GROUP_TRADES;
+        assert!(
+            expected.contains(&unsettled_count),
+            "{unsettled_count} trades in {batch_count} batches"
+        );
+        let member = fixture.members[2].with_timeout(Duration::from_secs(2));
+        let ack = get_row_result(member.execute(&build_purchases(&["single"])).await.unwrap());
+        assert!(matches!(ack, TradeAck::Accepted(_)), "{ack:?}");
+    };
+    tokio::select! {
+        biased;
+        () = submit_flood(fixture.members[0].clone(), 80) => panic!("the whole flood was admitted"),
+        () = check_limit => {}
+    }
 }
 
 /// Returns a network whose replicas all have the same delay of `Settlement`, and its term.
