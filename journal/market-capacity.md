@@ -40,3 +40,7 @@ Five 8-core replicas with AVX-512 IFMA, six 4-core gateways, the dealer on 8 cor
 
 **A billion ids,** in the trade-id index alone (`measure_storage DIRECTORY index 7 143`, on 8 cores): 4.9 GiB of memory, and 19.6 bytes a key on disk. A new key took 216 ns in the first quarter and 196 in the last. With a cold page cache it opened in 1.2 s, and
 had loaded every date after 4.7 s. A whole replica with that index was not run.
+
+## Target A again
+
+The question: with the shorter `Freeze` and close, does A's finality hold on 336 machines, and what do a killed leader and a stalled gateway cost in that layout (target D)? One host has no real round trip, and 320 members share its cores.
