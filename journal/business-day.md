@@ -96,6 +96,24 @@ would then have `MAX_BATCH_TRADES` numbers or more. `SplitRejection` lists an it
 | A jump without a calendar | It stops the due date too. The warning appears only while a trade waits for that. | Ignoring jumps while no trade is dated. The next dated trade would be due at once. |
 | How a split parent leaves | Through `cancelled`, so that the backlog's checksum needs no new rule. | A new list in every statement. |
 
+## The opening
+
+Trades that wait for their date are appended to pages, one list for each date. No batch reads them, and a snapshot writes only the pages that changed. Parking them with the other trades would have meant inserts in the middle of a sorted map.
+They are netted at the opening's `Freeze`, not on arrival. That saves a table of positions for each future date, but `Freeze` grows with the number of trades that are due.
+
+**The target is missed.** On five replicas of 8 cores, 25 million trades were final in 5.14 s against a target of 5 s, and acknowledgements had a gap of 962 ms against 250 ms ([market-capacity.md](market-capacity.md)).
+While they waited, batches were final in 66 to 197 ms, and a snapshot wrote 13.3 MB. That run preceded f3407e94 and 72c26152, which should shorten the `Freeze` and the gap. It has not been repeated.
+
+In the ledger alone, a waiting trade takes 36 to 41 resident bytes, without the index of trade ids. The table has every run of
+`ledger_cost --workload market --rate 250000 --batches 10 --threads 8 --no-books --opening` on 8 pinned cores of a busy host, without LTO. Each settled 24,049,748 of 25 million trades, with the same events.
+
+| Build | `Freeze`, ms | The close, ms | `Settle`, ms |
+|---|---|---|---|
+| Each task collects its trades, which are then merged | 2,009 and 2,014 | 1,713 and 2,208 | 347 and 368 |
+| Each trade is written once (f3407e94) | 1,406, 578 and 1,816 | 1,412, 1,244 and 2,103 | 228, 28 and 349 |
+
+The spread is too wide to give a ratio; page faults on fresh memory are the likely cause. The second build also has a faster close from another change.
+
 ## The independent check
 
 The auditor's side was written from the rules above, before the ledger's existed. The two then agreed on 2,500 seeded histories with clock jumps, restores and activations, after three changes of the rules themselves: a free

@@ -225,4 +225,4 @@ These remain:
 Networks run these rules from their genesis, or from an activation. [replica-rules-6.md](replica-rules-6.md), [outbox.md](outbox.md), [books.md](books.md) and [storage-format-3.md](storage-format-3.md) say where the
 parts differ from this design.
 
-Not built: statement bodies at `CloseFunding`, the business day and asset servicing. A row with optional terms is rejected.
+[business-day.md](business-day.md) has the business day as built. Not built: statement bodies at `CloseFunding`, and asset servicing.
