@@ -107,15 +107,59 @@ The later build also has the other changes of the backlog, and netting on every 
 
 A restart reads 3 bytes of each id. One date used to load on one thread, and all dates before the replica served. A date now loads on every core, and dates beyond the newest 268 million ids in the background.
 
-`measure_storage DIRECTORY index 3 143` on 8 cores, once. The disk had no room for all seven dates of target K.
+`measure_storage DIRECTORY index DATES 143`, once each: three dates on 8 cores of the shared host, and seven on a separate machine. It measures the index alone, with no ledger beside it.
 
-| 429 million ids in three dates | |
-|---|--:|
-| a new key, in each quarter of the run | 179, 192, 194, 196 ns |
-| peak memory | 2.35 GiB |
-| opening, from the page cache; until all dates are loaded | 0.84 s; 1.3 s |
-| the same from the disk | 1.2 s; 1.9 s |
-| absent keys that read a block | 0.10% |
-| an old duplicate, from the disk | 57 µs |
+| | 429 million ids | 1,001 million |
+|---|--:|--:|
+| a new key, in each quarter of the run, ns | 179, 192, 194, 196 | 216, 205, 200, 196 |
+| peak memory | 2.35 GiB | 4.86 GiB |
+| opening, from the page cache; until all dates are loaded | 0.84 s; 1.3 s | 0.78 s; 4.2 s |
+| the same from the disk | 1.2 s; 1.9 s | 1.2 s; 4.7 s |
+| absent keys that read a block | 0.10% | 0.10% |
+| an old duplicate, from the disk | 57 µs | 62 µs |
 
-With four more dates, the open is the same by construction, and the memory about 2 GiB more by estimate. A billion ids in *one* date would all load before the replica serves, and 0.7% of new keys would read a block.
+That leaves the rest of a replica 1.1 GiB of target K's 6, and no whole replica was run at that size. A billion ids in *one* date would all load before the replica serves, and by calculation 0.7% of new keys would read a block.
+
+## Fewer entries at a high rate
+
+At 750,000/s the leader proposed 800 entries a second, and each wakes a dozen threads on every replica. `experiments/load-interval.patch` lengthens the interval with the rate, to 4 ms at a million, and the bundles' with it.
+`peak` at 1,000,000/s on three replicas of one host, two alternating runs:
+
+| | Entries | A follower, µs a trade | Ack p50, ms | p99 |
+|---|--:|--:|--:|--:|
+| without | 3,678; 3,858 | 2.53; 2.54 | 57; 52 | 410; 303 |
+| with | 2,287; 1,869 | 2.39; 2.37 | 53; 215 | 373; 2,949 |
+
+It saves 6%, and one run stalled for an unknown reason. It was not kept. **Wrong guess:** that such wake-ups were the 1.7 µs of the replica's runtime on separate machines. Once its threads had two names, its workers showed 50 s and its blocking jobs 220 s.
+
+## Where a replica stands
+
+`market` at 300,000/s on one 8-core replica, which serves all members. Two alternating runs, with the provisioning. "After" also has the other changes of the ledger and the close.
+
+| ns a trade | Before | After |
+|---|--:|--:|
+| history's thread | 768, 730 | 500, 486 |
+| `Settlement`, with its appends | 1,287, 1,119 | 871, 700 |
+| the log's thread | 710, 596 | 761, 542 |
+| the index's files, and snapshots | 160, 138 | 149, 136 |
+| the replica's runtime, with its jobs | 1,806, 1,472 | 2,052, 1,405 |
+| the clients' runtime, with its jobs | 2,820, 2,465 | 3,226, 2,607 |
+| all threads | 10,699, 9,348 | 10,149, 8,187 |
+
+| Bytes a trade | Before | After |
+|---|--:|--:|
+| the log, with the zeros ahead of small appends | 108, 103 | 104, 93 |
+| history | 70, 69 | 74, 70 |
+| the index; snapshots | 24; 10 | 24; 10 |
+| the members' checkpoints | 9 | 0.4 |
+
+The clients' runtime rose, probably by the more frequent pages. Five replicas divide that work by four. At this rate a group has about eight trades, so messages cost more than trades do.
+
+**Target B's 3 µs and 100 bytes are missed.** On separate machines at 750,000/s, with only the changes of history and the checkpoints, a replica took 4.5 to 5.8 µs.
+
+- **Bytes.** An id has 22 bytes of entropy, and the log and history each hold it. Without any signature, call or statement, the log takes 54, history 53 and the index 24. One block for the log and history was not built:
+  it would still leave about 100, and a member's read would touch all of it ([history-layout.md](history-layout.md)).
+- **Time.** History takes 0.4 to 0.6 µs, the log 0.25, the index's files 0.15 and snapshots 0.05 to 0.3. The runtimes take more than all of those.
+- **Under overload the blocking jobs are the largest part,** at twice `Settlement`'s time. There is no profile, and two candidates. Beyond 8.4 million unmatched trades the oldest are handed over, and each late match then reads a block of the index, for 5 µs or more.
+  And entries that the one early thread has no time for are verified there. For the first, a run that gets many reads should be loaded whole.
+- **A follower's return with 10 million waiting** was run once, at a load average of 115 and while the backlog was still being submitted. It served 16 s after it had loaded its state. That says nothing about the 5 s of target C, which remain unmeasured.
