@@ -155,10 +155,12 @@ impl Auditor {
             return self.instruct_part(origin, number, instruction, notices);
         }
         let outcomes = Vec::from_iter(self.book.list_parts(number).into_iter().map(|trade| {
+            // The request precedes its consequences.
+            let event_index = notices.events.len();
             let outcome = self.instruct_part(origin, trade, instruction, notices);
             let version = RequestVersion(version);
             let event = Event::ChildInstructed { trade, instruction, version, outcome };
-            notices.push_event(party, "ChildInstructed", event);
+            notices.events.insert(event_index, (party, "ChildInstructed", event));
             std::mem::discriminant(&outcome)
         }));
         let ranked = [Applied(number), Cancelled(number), Superseded, NotDisputable, Reserved];

@@ -249,9 +249,12 @@ impl Book {
             return NotPending;
         }
         let outcomes = descendants.into_iter().map(|trade| {
+            let first_index = notices.len();
             let outcome =
                 self.apply_instruction(PartyInstruction { number: trade, ..named }, notices);
-            notices.push((party, Event::ChildInstructed { trade, instruction, version, outcome }));
+            // The books accept a `CancelledInDefault` only after the request that caused it.
+            let event = Event::ChildInstructed { trade, instruction, version, outcome };
+            notices.insert(first_index, (party, event));
             match outcome {
                 Applied(_) => Applied(number),
                 Cancelled(_) => Cancelled(number),
