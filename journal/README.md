@@ -77,6 +77,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The member's books under rules 6](books.md)
 - [Several nodes of one member](standby.md)
 - [A standby's lease, and its copies](lease.md)
+- [Independent tests of the takeover, the quorum and the close-out](takeover-and-default-tests.md)
 - [Event cursors across a restore](cursors.md)
 - [The member API under rules 6](member-api.md)
 - [Limits of the HTTP servers](http-limits.md)
