@@ -94,3 +94,52 @@ The close slows because it loads more waiting trades (235,000 in batch 70), and 
 
 The last row tested the guess that undeliverable trades stay in the cash queues and are loaded for ever. They do not: it loaded as many. A quarter of the speculative loads for each new trade saved 2% of the loads.
 Smaller blocks were not kept, because they pick other optima and so move the settled-share table for a tenth of the solver's work.
+
+## Results
+
+These seeds were not used for tuning, except the 10 million, which is seed 1. *Before* is the build that the problem describes. The host's load was 20 to 150 throughout.
+
+| `replay --workload market`, ms | Before | After |
+|---|--:|--:|
+| 400,000 trades, 4 cores, seed 711, three alternating runs: `Freeze` until the calls | 19.7, 21.8, 22.7 | 14.3, 10.3, 9.6 |
+| - the sort, which now follows the calls | | 11.3, 10.0, 11.7 |
+| - `CloseFunding` until the signature, without preparation | 60.5, 59.0, 61.9 | 59.3, 47.5, 50.2 |
+| - after the signature | 6.0, 5.8, 7.7 | 3.4, 3.5, 2.9 |
+| 10 million trades, 8 cores, one run each: `Freeze` until the calls; the sort | 291; 0 | 79; 169 |
+| - the close; after the signature; after `Settle` | 287; 95; 163 | 257; 34; 174 |
+
+`replay` always had every core, so these rows omit the gain of the larger pool. One live pair on one host (three 4-core replicas, seed 741, with the audit) had a `Freeze` of 24 and 16 ms on the leader, and a close of 77 and 43 ms.
+Finality p50 was 282 and 206 ms, and p99 398 and 511. Its 320 members shared 8 loaded cores, and the later build had other changes too, so it shows no gain at p99. At 10 million, the sample changed the settled value of one batch in three, by 3 parts in 10^8.
+
+| Case | Before | After | Target |
+|---|--:|--:|--:|
+| The outage's close in `ledger_cost`, 4 cores, side by side, seeds 721 to 723, ms | 9,638; 8,360; over the time limit | 1,696; 1,771; 1,923 | |
+| - its settled value, against before | | -0.04%; -0.03% | |
+| The same live, once: one 6-core replica, 400,000 trades each 1.6 s; finality p50 and the last member's | | 2,024; 3,157 | 2,000 |
+| `gridlock` on 2 cores, mean close of batches 13 to 24, side by side, seeds 721 to 723 | 366; 372; 315 | 285; 256; 232 | 500 |
+| - the value settled in 24 batches, against before | | -0.011%; -0.019%; -0.012% | |
+
+**360 batches** of `replay` on 2 cores, once each, at normal priority. The close is until the signature, in ms. Its time follows the host's load more than the batch, so the visits are the better measure of growth.
+
+| Workload, seed | Early: close; visits | Batches 351 to 360 | Waiting at the end | Batches 21 to 360: median, p90, maximum | Nothing changed |
+|---|--:|--:|--:|--:|--:|
+| `market`, 731; early is 4 to 13 | 62; 253,000 | 72; 301,000 | 1.8 million | 79, 137, 268 | 1.7 |
+| `market` with 10 million waiting, 732; early is 21 to 30 | 66; 311,000 | 63; 284,000 | 11.8 million | 83, 138, 300 | 1.3 |
+| `gridlock`, 733; early is 4 to 13 | 345; 462,000 | 444; 1,333,000 | 1.1 million | 532, 865, 2,275 | 1.5 |
+
+So C's growth and its idle batch are met. Its 100 ms is met at the median, and was missed by a third of the batches on this host. F's 500 ms is missed with a lasting backlog. The longest wait of a payable trade on `gridlock`
+(seed 501, 360 batches) rose from 3 batches to 5. The settled-share table is the same to its last digit, and its small batches are as far from the bound as they were.
+
+## Not built: statements before their certificate
+
+A body could travel, and be verified, while the certificate is collected and `Settle` commits. Those two steps took 13 ms of 257 at 40,000/s. The slowest follower, which sets p99, finishes its close after `Settle` has committed, so its members would gain nothing.
+At 750,000/s on separate machines, verification was 51 ms of 1,274, and the certificate would still have waited in the queue below. In return, every reader of a stream would have to join two events, also the member API, whose pages keep no state.
+
+## What stands in the way
+
+- **At a high rate, the queue of `Settlement`.** At 750,000/s, its calls took 107 ms, the sort 140 and the close 417. Trades arrive meanwhile, and are applied before the next control entry: `CloseFunding` waited 82 ms and `Settle` 254.
+  Sorting while the batch collects, or collecting during the close, would remove part of that. Neither was built.
+- **The close of `market` has a flat profile,** about 120 ms of processor time of which no function has an eighth. It does not follow the changes alone: every position has a transfer and a balance in a statement.
+- **The end of an outage** spends a third or more on the first touch of pages, about 0.6 s in the serial removal, and then 0.4 to 0.9 s in the dealer's verification. The batches of the outage closed in 100 to 190 ms on shared cores, because
+  exclusion reads the waiting positions of every member that it does not exclude at once. Live, their finality p99 was 240 to 390 ms at six times A's rate; they were not measured at A's rate.
+- **`gridlock` loads 350,000 waiting trades in batch 360,** three times as many as at first, and its flow is serial. The limit on speculative loads is mostly its base of 1,024 for each member. A lower one was not tried.
