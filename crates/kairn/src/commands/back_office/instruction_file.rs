@@ -235,15 +235,33 @@ async fn fetch_pending_trades(
     // Unlike the list, the projection waits until the books have every acknowledged trade.
     client.get_projection(Some(1)).await?;
     let (mut trades, mut after) = (HashMap::<_, Vec<_>>::new(), None);
+    let mut roots = HashSet::new();
     loop {
         let page = client.list_pending(after, PAGE_TRADES).await?;
         let views = page.trades.into_iter().map(|pending| pending.trade);
-        for trade in views.filter(|trade| trade_ids.contains(&trade.trade_id)) {
-            trades.entry(trade.trade_id.clone()).or_default().push(trade.into());
+        for trade in views {
+            if let (root_id, Some(_)) = split_child_id(&trade.trade_id)
+                && trade_ids.contains(root_id)
+            {
+                roots.insert((root_id.to_owned(), trade.trade_date.clone()));
+            }
+            if trade_ids.contains(&trade.trade_id) {
+                trades.entry(trade.trade_id.clone()).or_default().push(trade.into());
+            }
         }
         match page.next {
             Some(next) => after = Some(next.0),
-            None => return Ok(trades),
+            None => break,
         }
     }
+    // A split trade stands for its pending children.
+    for (trade_id, trade_date) in roots {
+        let same_id_trades = trades.entry(trade_id.clone()).or_default();
+        if same_id_trades.iter().all(|trade: &TradeRequest| trade.trade_date != trade_date) {
+            same_id_trades.extend(
+                client.get_trade(&trade_id, Some(&trade_date)).await?.trade.map(Into::into),
+            );
+        }
+    }
+    Ok(trades)
 }

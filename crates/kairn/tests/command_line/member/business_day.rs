@@ -76,6 +76,12 @@ fn a_file_with_every_optional_term_settles_splits_and_verifies() {
     workspace.wait_for_trade_status("SHORT·1", "settled");
     workspace.wait_for_trade_status("SHORT", "split");
     workspace.wait_for_holding(SELLER, "EUR", "balance", "907");
+    workspace.write_file("parent.csv", "trade_id,quantity\nSHORT,100\n");
+    workspace.get_text(&format!("hold --file parent.csv --as {BUYER}"));
+    assert_eq!(
+        workspace.get_json(&format!("trade SHORT·2 --as {BUYER}"))["pending"]["is_held"],
+        true
+    );
     let text = workspace.get_text(&format!("statement --as {SELLER}"));
     assert!(
         text.contains("\nsplit,") && text.contains(&format!(",not_due,{later_date},,OPEN,")),
