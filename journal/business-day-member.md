@@ -42,6 +42,7 @@ a batch, and write statements that verify offline.
 | the opening | | 259 | 396 | 803 |
 
 The checkpoint has 533 MB. The list of fails took 448 ms, under the books' lock, and a projection 418 ms. Both decoded each row's optional terms, so a row now has a copy of its settlement date in what was padding.
+In a second run, on unreserved cores, the fails then took 30 ms, the projection 115 ms and the cut-off 63 ms. Its opening was slower: 214, 579 and 1,212 ms. That difference was not investigated.
 
 Through the command line, with one replica and two members on that machine, and 2,250,000 dated trades (one run):
 

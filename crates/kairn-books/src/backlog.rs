@@ -7,6 +7,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use crate::trade_table::is_shortage;
 use crate::{
     PendingTrade, TradeOutcome,
     key_index::KeyIndex,
@@ -30,10 +31,6 @@ pub(crate) struct BacklogNets {
     pub waiting_payments: u128,
     /// The trades that last rolled for lack of cover, even if they have been parked since.
     pub shortages: Arc<NetTotals>,
-}
-
-pub(crate) fn is_shortage(reason: RollReason) -> bool {
-    reason.is_own_shortage() || reason.is_counterparty_shortage()
 }
 
 /// Returns the amount of a purchase that last rolled for lack of cover, and otherwise 0.

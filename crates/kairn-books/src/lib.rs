@@ -17,6 +17,7 @@ mod account;
 mod amounts;
 mod backlog;
 mod business_dates;
+mod calendar;
 mod calls;
 mod checkpoint;
 mod close_out;

@@ -106,6 +106,10 @@ impl BookedTrade {
     }
 }
 
+pub(crate) fn is_shortage(reason: RollReason) -> bool {
+    reason.is_own_shortage() || reason.is_counterparty_shortage()
+}
+
 /// A trade that no certified statement has settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingTrade {
@@ -442,7 +446,7 @@ impl TradeTable {
         self.summary.get_or_init(|| {
             let mut summary = TableSummary { has_shortage: false, has_match_state: [false; 4] };
             for state in self.states.iter().filter(|state| state.is_pending()) {
-                summary.has_shortage |= state.roll_reason.is_some_and(crate::backlog::is_shortage);
+                summary.has_shortage |= state.roll_reason.is_some_and(is_shortage);
                 summary.has_match_state[state.match_state as usize] = true;
             }
             summary
