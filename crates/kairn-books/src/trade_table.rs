@@ -6,8 +6,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    BlockHasher, CHILD_ID_SEPARATOR, OptionalTerms, RequestVersion, RollReason, RowGroup,
-    SubmissionNotice, TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber,
+    BlockHasher, CHILD_ID_SEPARATOR, DecodeError, OptionalTerms, RequestVersion, RollReason,
+    RowGroup, SubmissionNotice, TaggedFields, TermsRow, TradeDate, TradeId, TradeKey, TradeNumber,
     TradeTerms, decode, decode_next, encode_into, prefetch_line,
 };
 use serde::{Deserialize, Serialize};
@@ -202,7 +202,7 @@ struct Row {
 
 /// Trades in ascending order of number.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "StoredRows")]
+#[serde(try_from = "StoredRows")]
 pub struct Rows {
     rows: Vec<Row>,
     #[serde(with = "serde_bytes")]
@@ -219,15 +219,25 @@ struct StoredRows {
     trade_ids: Vec<u8>,
 }
 
-impl From<StoredRows> for Rows {
-    fn from(StoredRows { rows, trade_ids }: StoredRows) -> Self {
+impl TryFrom<StoredRows> for Rows {
+    type Error = &'static str;
+
+    fn try_from(StoredRows { rows, trade_ids }: StoredRows) -> Result<Self, Self::Error> {
+        if !rows.is_sorted_by_key(|row| row.id_end)
+            || rows.last().is_some_and(|row| row.id_end > trade_ids.len() as u64)
+        {
+            return Err("a row's id_end is outside trade_ids");
+        }
         let search_keys = rows.iter().map(|row| row.number.index_in_batch()).collect();
         let mut rows = Self { rows, trade_ids, search_keys };
         for index in 0..rows.row_count() {
-            let date = rows.get_optional_terms(index).and_then(|terms| terms.settlement_date);
-            rows.rows[index].settlement_date = date.unwrap_or_default();
+            let terms = rows
+                .decode_optional_terms(index)
+                .map_err(|_| "a row's optional terms are invalid")?;
+            rows.rows[index].settlement_date =
+                terms.and_then(|terms| terms.settlement_date).unwrap_or_default();
         }
-        rows
+        Ok(rows)
     }
 }
 
@@ -307,14 +317,19 @@ impl Rows {
     /// Returns `None` for a plain trade.
     #[inline]
     pub fn get_optional_terms(&self, index: usize) -> Option<OptionalTerms> {
+        self.decode_optional_terms(index).expect("the table holds valid optional terms")
+    }
+
+    #[inline]
+    fn decode_optional_terms(&self, index: usize) -> Result<Option<OptionalTerms>, DecodeError> {
         if self.rows[index].flags & OPTIONAL_TERMS_FLAG == 0 {
-            return None;
+            return Ok(None);
         }
-        let mut bytes = self.split_id_bytes(index).1?;
+        let Some(mut bytes) = self.split_id_bytes(index).1 else { return Ok(None) };
         if self.is_child(index) {
-            decode_next::<(ChildLink, RootTerms)>(&mut bytes).expect("the table holds valid links");
+            decode_next::<(ChildLink, RootTerms)>(&mut bytes)?;
         }
-        Some(decode(bytes).expect("the table holds valid optional terms"))
+        decode(bytes).map(Some)
     }
 
     #[inline]
