@@ -42,7 +42,8 @@ a batch, and write statements that verify offline.
 | the opening | | 259 | 396 | 803 |
 
 The checkpoint has 533 MB. The list of fails took 448 ms, under the books' lock, and a projection 418 ms. Both decoded each row's optional terms, so a row now has a copy of its settlement date in what was padding.
-In a second run, on unreserved cores, the fails then took 30 ms, the projection 115 ms and the cut-off 63 ms. Its opening was slower: 214, 579 and 1,212 ms. That difference was not investigated.
+In a second run, on unreserved cores, the fails then took 30 ms, the projection 115 ms and the cut-off 63 ms. A third gave 38, 161 and 81 ms. Their openings were slower: 214 and 221 ms for the call, 579 and 497 until verified,
+and 1,212 and 1,027 until booked. That difference was not investigated.
 
 Through the command line, with one replica and two members on that machine, and 2,250,000 dated trades (one run):
 
@@ -57,6 +58,9 @@ Through the command line, with one replica and two members on that machine, and 
 | `verify` of it | 12.9 s | 5.7 µs |
 
 `verify` is the slowest. About 42% of its time is `serde_json` reading the file byte by byte, as for plain trades. That is not fixed.
+
+For 500,000 plain trades, in three alternating runs on four busy cores, `kairn submit` used 0.68 to 0.72 s of CPU, against 0.64 to 0.66 s before the business day. Its wall time, and those of `statement` and `verify`,
+did not differ by more than the noise.
 
 ## Limits
 
