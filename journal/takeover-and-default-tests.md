@@ -6,7 +6,7 @@ A model that wrote none of this code read it, and then tested `bf180f47` on real
 
 | Find | Trigger | Without the trigger |
 |---|---|---|
-| A node answered that both nodes had a stop of funding, and the other one paid | It was replaced without knowing it, and had a copy of the new node's earlier stop, which a resumption had ended. | It answered that the stop was not in effect. |
+| [F428](bugs/F428-replaced-node-reports-copied-stop.md): a node answered that both nodes had a stop of funding, and the other one paid | It was replaced without knowing it, and had a copy of the new node's earlier stop, which a resumption had ended. | It answered that the stop was not in effect. |
 | [F427](bugs/F427-close-out-of-split-trade-stops-node.md): a node stops | A split trade is cancelled by its id in a default. | A cancellation for the counterparty passed. |
 | [F426](bugs/F426-replaced-node-sends-old-rows.md): an old row settles | A bulk instruction, or a rejection of other terms, at the new node. | A rejection of the same row removed it. |
 | [F425](bugs/F425-leaked-issuer-key-adds-recovery-key.md): a rotation does not end a leak | The issuer has no recovery key. | The second recovery key was rejected. |

@@ -322,7 +322,7 @@ pub(super) async fn set_funding(
         ApiError::outcome_unknown(if setting.is_enabled {
             "the network has not recorded the resumption yet; repeat the request"
         } else {
-            describe_unconfirmed_stop(node.context().funding_switch.get_stop_reach())
+            describe_unconfirmed_stop(node.context().get_stop_reach())
         })
     })?;
     result.map_err(|error| match error {

@@ -16,7 +16,7 @@ use crate::{
     Books, Observer,
     archive::HeldCertificate,
     disk::Disk,
-    funding::FundingSwitch,
+    funding::{FundingSwitch, StopReach},
     metrics::Metrics,
     outbox::Outbox,
     role_state::{NodeRole, SharedRole},
@@ -105,6 +105,15 @@ impl Context {
     pub(crate) fn get_unrecorded_stop(&self) -> RequestVersion {
         let version = *self.funding_switch.stop_version.borrow();
         if version.0 > self.progress.borrow().switch_sequence { version } else { RequestVersion(0) }
+    }
+
+    /// Returns how far the last stop that this node took from its back office has come.
+    pub fn get_stop_reach(&self) -> StopReach {
+        let (reach, state) = (self.funding_switch.get_stop_reach(), self.role.get_state());
+        // A stop of a later epoch is a copy from the other node, which may have resumed funding since.
+        let is_replaced = state.role != NodeRole::Active
+            || self.funding_switch.stop_version.borrow().epoch() > state.epoch;
+        if is_replaced { StopReach::ThisNode } else { reach }
     }
 
     /// Returns whether the node is active, and its books show all that earlier processes did.

@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import tomllib
 
 import httpx
 import pytest
@@ -35,8 +36,10 @@ def list_link_problems(network):
         return [it.code for it in buyer.get_status().problems if it.code == "peer_unreachable"]
 
 
-def send_request(network, method, path, body):
-    address, token_path = network.read_buyer_api()
+def send_request(network, method, path, body, node=None):
+    config_path = network.get_config_path(node or network.buyer_node)
+    api = tomllib.loads(config_path.read_text())["api"]
+    address, token_path = api["listen_address"], config_path.parent / api["token_file"]
     headers = {"Authorization": f"Bearer {token_path.read_text().strip()}"}
     url = f"http://{address}/v1/{path}"
     return httpx.request(method, url, json=body, headers=headers, trust_env=False, timeout=60)
@@ -83,3 +86,27 @@ def test_answers_in_an_outage_say_what_survives_the_loss_of_the_active_node(netw
     assert (summary["accepted"], summary["settled"]) == (int(has_link), 0)
     with network.connect_member("second") as standby:
         assert standby.get_status().is_funding_enabled == (not has_link)
+
+
+def test_replaced_node_does_not_report_the_new_nodes_earlier_stop_as_its_own(network):
+    """F428. The first node runs only while the replicas are down, so it misses the takeover."""
+
+    def request_stop(node):
+        return send_request(network, "PUT", "funding", {"is_enabled": False}, node).text
+
+    restart_with_standby(network, has_link=True)
+    process = network._processes[network.buyer_node]
+    process.send_signal(signal.SIGSTOP)
+    wait_for_takeover(network)
+    network.crash_nodes(*network.replicas)
+    process.send_signal(signal.SIGCONT)
+    assert "its peer have stored it" in request_stop(SECOND_NODE)
+
+    process.send_signal(signal.SIGSTOP)
+    network.start_nodes(*network.replicas)
+    network.wait_for_replicas(len(network.replicas))
+    with network.connect_member("second") as second:
+        second.set_funding_enabled(True)
+    network.crash_nodes(*network.replicas)
+    process.send_signal(signal.SIGCONT)
+    assert "the stop is NOT in effect" in request_stop(network.buyer_node)

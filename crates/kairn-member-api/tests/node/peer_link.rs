@@ -62,7 +62,7 @@ async fn queue_rows(node: &MemberNode, rows: Vec<NewRow>) -> Vec<bool> {
 
 async fn request_stop(node: &MemberNode) -> StopReach {
     assert!(timeout(Duration::from_secs(3), node.set_funding_enabled(false)).await.is_err());
-    node.context().funding_switch.get_stop_reach()
+    node.context().get_stop_reach()
 }
 
 async fn wait_for_empty_outbox(node: &MemberNode) {

@@ -49,7 +49,7 @@ impl FundingSwitch {
         }))
     }
 
-    pub fn get_stop_reach(&self) -> StopReach {
+    pub(crate) fn get_stop_reach(&self) -> StopReach {
         let version = *self.stop_version.borrow();
         match (*self.answered_version.borrow() >= version, *self.copied_version.borrow() >= version)
         {
