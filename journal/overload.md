@@ -100,3 +100,33 @@ So one member's unpayable trades slow the other heavy members, but only once mem
 | A limit from the resident size | The allocator keeps freed memory, so that size never falls. |
 | A limit from the measured time of a close | The windows already follow the measured speed of both stages, and the limit by cores bound no run here. |
 | Stop only the members with the most unsettled trades | The leader can stop only a whole stream, with its matches, so two members could block each other for ever. It needs a quota in the ledger. |
+
+## The two tiers in real runs
+
+The model was too kind. On separate machines that were too slow for 1,000,000/s, the dealer's oldest requests advanced by only 16,000 rows in 30 s. Its back office has at most 500 requests open. Once their matches were gone it had
+only new trades, which got no refund, while the other heavy members' groups were nearly free. The model shows the same when it runs for 120 s instead of 30.
+
+A heavy member now has 1 to 32 shares, by the matches that it owes relative to the member that owes most, for all of its rows. Two members that never match can keep 32 shares, which leaves every other heavy member one.
+
+| The model for 120 s, rows a second | The dealer | The heavy member with the least | Max-min fair share | Matched |
+|---|--:|--:|--:|--:|
+| twice the capacity, a refund for each match | 7,853 | 293 | 1,020 | 78% |
+| twice the capacity, shares by owed matches | 10,214 | 542 | 1,020 | 78% |
+| 1.2 times, a refund for each match | 10,777 | 3,274 | 5,280 | 88% |
+| 1.2 times, shares by owed matches | 16,273 | 2,391 | 5,280 | 88% |
+
+These are single runs of `market` at 440,000/s for two batches, on three 1-core replicas with two gateways. A run at 240,000/s had kept up until its first close. The first row's build also lacks later work on the replica's cost, and its run
+was ended before its report. The last row had 64 shares at most, not 32.
+
+| Queue | Settled in batches 1 and 2, millions | Light ack p50; p99 | The dealer's requests answered after 12 s, in rows |
+|---|--:|--:|--:|
+| one tier | 1.37; 0.92 | | |
+| two tiers, a refund for each match | 1.63; 0.54 | 92 ms; 18 s | 91,000 |
+| two tiers, shares by owed matches | 1.85; 0.55 | 144 ms; 23 s | 243,000 |
+
+**Target H is missed.** The members' checks passed, and a replica stayed below 2 GiB. But only about half of the capacity settles, and the second batch settles less than with one tier. What stands in the way, by the leader's trace:
+
+- A light row is nearly always a new trade in a small group, and costs several times as much as a heavy member's match. The light members alone therefore fill the core, and the batch's allowance, which stops heavy members' matches too.
+- Heavy groups then wait for seconds at a time, nobody earns credit, and the larger light members become heavy until the load ends. That is probably their p99.
+
+The next step is to earn credit by cost and not by rows. More would settle, and fewer members would be light than `light_members` in the report counts.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use kairn_coordinator::flow::{StreamItem, TieredQueue};
+use kairn_coordinator::flow::{ExpectedMatches, StreamItem, TieredQueue};
 use kairn_protocol::{MemberId, Principal};
 
 const MEMBER_COUNT: usize = 320;
@@ -136,7 +136,9 @@ fn run_model(load: f64) -> Outcome {
     let mut queue = TieredQueue::default();
     queue.max_saved_rows = 1 << 14;
     let (mut proposed, mut budget_rows) = (VecDeque::<(usize, Group)>::new(), 0.0);
-    let mut timely_rows = 0.0;
+    let (mut timely_rows, mut expected) = (0.0, ExpectedMatches::default());
+    // The part of a new trade that each member's count in `expected` lacks.
+    let mut fractions = vec![0.0; MEMBER_COUNT];
     for step in 1..=STEP_COUNT {
         let time = step as f64 * STEP_SECONDS;
         for id in 0..MEMBER_COUNT {
@@ -164,9 +166,15 @@ fn run_model(load: f64) -> Outcome {
                 let duration =
                     end_time.min(members[other].applied[id]) - members[id].applied[other];
                 match_count += duration.max(0.0) * members[id].rates[other];
+                let new_duration = end_time - members[id].applied[other] - duration.max(0.0);
+                let new_count: f64 = fractions[other] + new_duration * members[id].rates[other];
+                expected
+                    .add_trades(std::iter::repeat_n(MemberId(other as u16), new_count as usize));
+                fractions[other] = new_count.fract();
             }
             members[id].applied.clone_from(&group.progress);
-            queue.refund_bytes(lane_id, (bytes as f64 * match_count / group.row_count) as u64);
+            queue.refund_bytes(lane_id, expected.compute_refund(MemberId(id as u16), bytes));
+            expected.take_matches(MemberId(id as u16), match_count.round() as u32);
             budget_rows -= group.row_count;
             proposed.push_back((step + ANSWER_STEPS, group));
         }

@@ -1,6 +1,6 @@
 //! Serves the light signers first, and shares the rest among the heavy ones. See `journal/overload.md`.
 //!
-//! Heavy signers get their matches refunded, so a dealer has many shares. In one fair queue those would come out of
+//! Heavy signers get refunds for the matches that they owe, so a dealer has many shares. In one fair queue those would come out of
 //! the light signers' shares too, and since those submit first, none of their own rows would be refunded.
 
 use std::collections::BTreeMap;

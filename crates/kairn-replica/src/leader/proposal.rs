@@ -214,8 +214,8 @@ impl ProposalQueue {
         !self.queues.lock().pacer.get_excess_delay().is_zero()
     }
 
-    /// Returns to a lane the share that its matches used. A trade costs only its first submitter's share,
-    /// because a member that matches for many others would otherwise fall behind without bound.
+    /// Returns `byte_count` to a lane's share. A member that matches for many others would otherwise fall behind
+    /// without bound.
     pub fn refund_matches(&self, lane_id: LaneId, byte_count: u64) {
         self.queues.lock().trades.fair_queue.refund_bytes(lane_id, byte_count);
     }

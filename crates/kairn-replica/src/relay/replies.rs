@@ -131,20 +131,20 @@ fn find_awaited_stream(command: &SignedCommand) -> Option<StreamId> {
     is_awaited.then(|| member.into())
 }
 
-/// Summarizes `reply`, and refunds the share of the leader's queue that its matches used.
+/// Summarizes `reply`, and refunds a part of its share of the leader's queue if its member owes matches.
 fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> ReplySummary {
     let counts = RowCounts::new(&reply.outcome);
-    let match_count = match reply.signer {
-        Principal::Member(member) if counts.duplicate_count > 0 => {
-            node.relay.expected_matches.lock().take_matches(member, counts.duplicate_count)
+    let (match_count, refund_bytes) = match reply.signer {
+        Principal::Member(member) if counts.row_count > 0 => {
+            let mut expected = node.relay.expected_matches.lock();
+            let refund_bytes = expected.compute_refund(member, origin.payload_bytes);
+            (expected.take_matches(member, counts.duplicate_count), refund_bytes)
         }
-        _ => 0,
+        _ => (0, 0),
     };
-    if match_count > 0 {
+    if refund_bytes > 0 {
         let lane_id = (reply.signer, origin.route.map(|(gateway, _)| gateway));
-        let byte_count =
-            origin.payload_bytes * u64::from(match_count) / u64::from(counts.row_count);
-        node.proposals.refund_matches(lane_id, byte_count);
+        node.proposals.refund_matches(lane_id, refund_bytes);
     }
     ReplySummary::new(&reply.outcome, counts, match_count)
 }
