@@ -34,7 +34,6 @@ def advance_clock(clock, network):  # noqa: F811
     return open_date
 
 
-@mark_known_issue("F440")
 def test_wait_for_parent_reports_a_child_that_was_cancelled_a_week_ago(advance_clock, network):
     today = datetime.now(UTC).date()
     due_date = today + timedelta(7)
@@ -48,11 +47,9 @@ def test_wait_for_parent_reports_a_child_that_was_cancelled_a_week_ago(advance_c
             dealer.wait_for_settlement("SALE", today)
         advance_clock(due_date)
         bank.wait_for_settlement(remainder.trade_id, today)
-        try:
-            details = dealer.wait_for_settlement("SALE", today)
-        except (kairn.TradeCancelledError, kairn.NotFoundError):
-            return
-    check_promise(False, f"wait_for_settlement returned with children={details.children}")
+        with pytest.raises(kairn.TradeCancelledError):
+            dealer.wait_for_settlement("SALE", today)
+        assert dealer.get_trade("SALE", today).children == [cancelled.trade_id, remainder.trade_id]
 
 
 @mark_known_issue("F441")

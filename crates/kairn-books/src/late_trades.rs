@@ -114,15 +114,42 @@ impl Books {
             batch.iter_keys(final_batch).for_each(|(key, location)| index.insert(key, location));
             Arc::make_mut(batches).insert(final_batch, Arc::new(batch));
         }
-        // One batch at a time, so that a new date causes no delay.
-        if batches
-            .values()
-            .next()
-            .is_some_and(|it| it.date.0 < date.0.saturating_sub(retention_days))
-            && let Some((batch_id, batch)) = Arc::make_mut(batches).pop_first()
-        {
-            batch.iter_keys(batch_id).for_each(|(key, location)| index.remove(key, location));
-            index.shrink();
+        self.expire_late_batch(date);
+    }
+
+    /// Expires one batch at a time, so that a new date causes no delay. The rows of a split family stay for another
+    /// window while that has a pending trade, or one that ended later.
+    fn expire_late_batch(&mut self, date: TradeDate) {
+        let extension = &self.checkpoint.extension;
+        let floor = TradeDate(date.0.saturating_sub(extension.settings.retention_days));
+        let expired = extension.late_trades.0.iter().find(|(_, batch)| batch.date < floor);
+        let Some((batch_id, batch)) = expired.map(|(id, batch)| (*id, batch.clone())) else {
+            return;
+        };
+        let mut kept = LateBatch { date, ..LateBatch::default() };
+        for (index, &state) in batch.states.iter().enumerate() {
+            if state != FinalState::Split && !batch.rows.is_child(index) {
+                continue;
+            }
+            let BookedTrade { trade_date, trade_id, .. } = batch.rows.get_trade(index);
+            let key = trade_id.compute_key();
+            let is_later =
+                |it: &LateTrade| it.trade.trade_date == trade_date && it.final_batch > batch_id;
+            if self.iter_family(trade_date, key).next().is_some()
+                || self.list_late_trades(key).iter().any(is_later)
+            {
+                kept.rows.copy_row(&batch.rows, index);
+                kept.states.push(state);
+            }
+        }
+        let (batches, index) =
+            (Arc::make_mut(&mut self.checkpoint.extension.late_trades.0), &mut self.late_index);
+        batches.remove(&batch_id);
+        batch.iter_keys(batch_id).for_each(|(key, location)| index.remove(key, location));
+        index.shrink();
+        if !kept.states.is_empty() {
+            kept.iter_keys(batch_id).for_each(|(key, location)| index.insert(key, location));
+            batches.insert(batch_id, Arc::new(kept));
         }
     }
 }

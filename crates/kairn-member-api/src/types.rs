@@ -342,7 +342,7 @@ pub struct TradeDetails {
     /// node's archive lacks.
     pub trade: Option<TradeView>,
     pub pending: Option<PendingTradeView>,
-    /// The ids of the two trades that replaced it. One that has been final for a retention window is omitted.
+    /// The ids of the two trades that replaced it. They are omitted a retention window after the last is final.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub children: Vec<String>,
 }

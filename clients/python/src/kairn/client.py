@@ -22,6 +22,7 @@ from msgspec.structs import asdict, force_setattr
 from .combiner import RequestCombiner
 from .errors import (
     ApiError,
+    NotFoundError,
     OutcomeUnknownError,
     RejectedError,
     SettlementTimeoutError,
@@ -350,8 +351,8 @@ class MemberClient:
     ) -> TradeDetails:
         """Return once the node has verified that the trade settled, or each of its children.
 
-        Raises TradeCancelledError if it or a child was cancelled. For many trades, use
-        `follow_events`.
+        Raises TradeCancelledError if it or a child was cancelled, and NotFoundError if the node no
+        longer has a child's outcome. For many trades, use `follow_events`.
         """
         deadline = time.monotonic() + timeout_seconds
         for _ in iterate_attempts(timeout_seconds):
@@ -361,6 +362,12 @@ class MemberClient:
                     remaining_seconds = max(deadline - time.monotonic(), 0)
                     self.wait_for_settlement(
                         child_id, trade_date, timeout_seconds=remaining_seconds
+                    )
+                if len(details.children) < 2:
+                    raise NotFoundError(
+                        "not_found",
+                        f"a child of trade_id {trade_id!r} became final before the retention "
+                        "window; the daily statements say whether it settled",
                     )
                 return details
             if details.status == "settled":
