@@ -16,7 +16,7 @@ One key was the operator. Its loss during a pause stopped settlement for good (K
 
 The cost of the last choice is that a command with a default time or batch needs an explicit one, and that `replace-replica` has two rounds of approvals, between which the network has one replica less.
 
-An issuer registers its own recovery key, once. If the operator could, a quorum could take over the central bank, and issue cash. If the issuer could replace it, so could a thief.
+An issuer registers its own recovery key, once, after the operator has permitted that key. If the operator could do it alone, a quorum could take over the central bank, and issue cash. At first the issuer could, and so could a leaked key ([F425](bugs/F425-leaked-issuer-key-adds-recovery-key.md)).
 
 ## A defect that reading found
 

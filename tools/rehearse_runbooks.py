@@ -194,7 +194,9 @@ class Rehearsal:
         keys = " ".join(self.generate_key(name) for name in ("a", "b", "c"))
         set_quorum = f"set-quorum {keys} --threshold 2"
         self.run_approved_command(set_quorum, "a", "b")
-        self.run_command(f"key add-recovery {self.generate_key('recovery')} --as central-bank")
+        recovery_key = self.generate_key("recovery")
+        self.run_approved_command(f"permit-recovery-key 0 {recovery_key}", "a", "b")
+        self.run_command(f"key add-recovery {recovery_key} --as central-bank")
         self.run_approved_command("pause", "b", "c")
         for role in ("operator", "central-bank"):
             self.get_path(f"network/{role}/key.pem").unlink()

@@ -1,6 +1,6 @@
 # F425: a leaked key of an issuer can register a recovery key that outlasts the rotation
 
-Status: open; the runbook detects it
+Status: fixed
 
 A model testing the issuers' recovery keys found it. It needs a leaked key of an issuer that has no recovery key, as after `kairn init` or an upgrade.
 
@@ -9,7 +9,6 @@ replaced the owner's new key, and that key deposited cash. The audit passed. Wit
 
 **Cause.** The first `AddRecoveryKey` counts, and `RotateKey` leaves it valid. No query shows an issuer its recovery key. Such a copy could always rotate the key itself, but the owner notices that at once.
 
-**Why it is open.** A rotation that removed the recovery key would let a thief remove the owner's. Closing the gap needs a recovery key in `AdmitIssuer`, as members have, and a way for existing issuers to get one.
-The runbook now follows the rotation with `add-recovery`, whose rejection reveals the other key.
+**Fix.** The operator must first permit the key, so the registration needs both, as a member's does. A rotation that removed the recovery key was rejected: it would let a thief remove the owner's.
 
-**Test.** `tests/known_issues/test_leaked_issuer_key.py`.
+**Test.** `tests/regressions/interfaces/test_leaked_issuer_key.py`.

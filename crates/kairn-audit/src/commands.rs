@@ -218,6 +218,9 @@ impl Auditor {
                 directory.set_key(Principal::Auditor(AuditorId(directory.auditor_count)), *key);
                 directory.auditor_count = directory.auditor_count.saturating_add(1);
             }
+            Command::PermitRecoveryKey { issuer, key } => {
+                directory.permitted_recovery_keys.insert(*issuer, *key);
+            }
             Command::RevokeAuditor { auditor } => {
                 directory.remove_key(Principal::Auditor(*auditor));
             }

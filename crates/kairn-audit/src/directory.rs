@@ -20,6 +20,7 @@ pub(crate) struct Directory {
     pub(crate) assets: Vec<(String, IssuerId)>,
     pub(crate) asset_names: HashSet<String>,
     pub(crate) issuer_count: u16,
+    pub(crate) permitted_recovery_keys: BTreeMap<IssuerId, PublicKey>,
     pub(crate) auditor_count: u16,
     pub(crate) suspended_members: BTreeSet<MemberId>,
     /// The rules that each replica and member last reported. An added replica has joined once it has any.
@@ -44,6 +45,7 @@ impl Directory {
             assets: vec![(genesis.currency.clone(), IssuerId::CENTRAL_BANK)],
             asset_names: [genesis.currency.clone()].into(),
             issuer_count: 1,
+            permitted_recovery_keys: BTreeMap::new(),
             auditor_count: 0,
             suspended_members: BTreeSet::new(),
             reported_rules: replicas.map(|(replica, _)| (replica, genesis.rules_version)).collect(),

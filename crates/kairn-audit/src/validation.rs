@@ -53,6 +53,7 @@ impl Auditor {
             | Command::RemoveMember { .. }
             | Command::Approved(_)
             | Command::SetQuorum { .. }
+            | Command::PermitRecoveryKey { .. }
             | Command::AddRecoveryKey { .. } => Some(Capability::AssetServicing),
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
@@ -131,7 +132,9 @@ impl Auditor {
             ) => self.validate_new_keys([*new_key]),
             (Principal::Issuer(issuer), Command::AddRecoveryKey { key }) => {
                 let is_first = self.directory.get_key(Principal::IssuerRecovery(issuer)).is_none();
+                let is_permitted = self.directory.permitted_recovery_keys.get(&issuer) == Some(key);
                 require_rule(is_first, "the issuer had a recovery key")
+                    .and(require_rule(is_permitted, "the operator had not permitted the key"))
                     .and_then(|()| self.validate_new_keys([*key]))
             }
             (Principal::Issuer(_), Command::Deposit(deposits)) => {
@@ -225,6 +228,9 @@ impl Auditor {
                 require_rule(issuer.0 < directory.issuer_count, "the issuer does not exist")?;
                 let are_new = are_all_new(isins, |isin| directory.asset_names.contains(*isin));
                 require_rule(are_new, "an ISIN is already listed")
+            }
+            Command::PermitRecoveryKey { issuer, .. } => {
+                require_rule(issuer.0 < directory.issuer_count, "the issuer does not exist")
             }
             Command::RevokeAuditor { auditor } => {
                 require_rule(auditor.0 < directory.auditor_count, "the auditor does not exist")

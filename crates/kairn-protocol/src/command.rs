@@ -137,7 +137,7 @@ pub enum Command {
     /// Only inside `Approved`: replaces the quorum, and with `operator_key` the operator's own key. It needs the
     /// approvals of the current quorum and of the new one, which proves that the new keys can sign.
     SetQuorum { quorum: Quorum, operator_key: Option<PublicKey> },
-    /// Issuer, from rules 6: registers its recovery key, unless it has one.
+    /// Issuer, from rules 6: registers the recovery key that the operator has permitted, unless it has one.
     AddRecoveryKey { key: PublicKey },
     /// Operator, from rules 6: suspends a member, blocks its withdrawals, and lets each counterparty cancel
     /// their trades alone. A reinstatement ends all three.
@@ -145,6 +145,8 @@ pub enum Command {
     /// Operator, from rules 6: blocks deposits for a suspended member, and revokes its keys at the `Settle` of the next
     /// batch whose funding closes. If the member has a balance or a pending trade then, the request lapses.
     RemoveMember { member: MemberId },
+    /// Operator, from rules 6: names the only key that the `AddRecoveryKey` of `issuer` may register.
+    PermitRecoveryKey { issuer: IssuerId, key: PublicKey },
 }
 
 impl Command {
@@ -177,6 +179,7 @@ impl Command {
             | Self::RemoveMember { .. }
             | Self::Approved(_)
             | Self::SetQuorum { .. }
+            | Self::PermitRecoveryKey { .. }
             | Self::AddRecoveryKey { .. } => Capability::AssetServicing,
             _ => return None,
         })

@@ -176,7 +176,16 @@ fn only_its_first_recovery_key_replaces_the_key_of_an_issuer() {
     let recovery = Principal::IssuerRecovery(IssuerId::CENTRAL_BANK);
     let add_key = |name: &str| Command::AddRecoveryKey { key: derive_key(name).public_key() };
     assert_invalid(network.execute(Operator, &add_key("operator's choice")), "role");
+    let permit_key = |name: &str| Command::PermitRecoveryKey {
+        issuer: IssuerId::CENTRAL_BANK,
+        key: derive_key(name).public_key(),
+    };
+    assert_invalid(network.execute(BANK, &permit_key("thief")), "role");
+    assert_eq!(network.execute(Operator, &permit_key(&recovery.to_string())), DONE);
+    assert_invalid(network.execute(BANK, &add_key("thief")), "not permitted");
+    assert_invalid(network.execute(DEPOSITORY, &add_key(&recovery.to_string())), "not permitted");
     assert_eq!(network.execute(BANK, &add_key(&recovery.to_string())), DONE);
+    assert_eq!(network.execute(Operator, &permit_key("thief")), DONE);
     assert_invalid(network.execute(BANK, &add_key("thief")), "already registered");
 
     let deposit = Deposit { member: MemberId(0), asset: AssetId::CASH, amount: 1 };

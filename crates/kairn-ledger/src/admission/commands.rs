@@ -280,6 +280,9 @@ impl Admission {
                 let batch_id = self.pipeline.state.last_closed.next();
                 self.get_directory_mut().request_removal(member, batch_id)?
             }
+            Command::PermitRecoveryKey { issuer, key } => {
+                self.get_directory_mut().permit_recovery_key(issuer, key)?
+            }
             Command::RevokeAuditor { auditor } => {
                 self.get_directory_mut().revoke_auditor(auditor)?
             }

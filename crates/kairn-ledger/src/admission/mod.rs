@@ -495,6 +495,7 @@ impl Admission {
         sections.insert("business_clock", &self.business_clock);
         sections.insert("gateways", &self.directory.gateways);
         sections.insert("quorum", &self.directory.quorum);
+        sections.insert("permitted_recovery_keys", &self.directory.permitted_recovery_keys);
         sections.insert("standings", &self.directory.standings);
         let mut writer =
             SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?
@@ -522,6 +523,7 @@ impl Admission {
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
         directory.quorum = sections.take("quorum")?;
+        directory.permitted_recovery_keys = sections.take("permitted_recovery_keys")?;
         directory.standings = sections.take("standings")?;
         let admission = Self {
             directory: Arc::new(directory),

@@ -48,11 +48,13 @@ pub struct Directory {
     /// A snapshot holds them in a section of their own.
     #[serde(skip)]
     pub(crate) gateways: BTreeMap<GatewayId, GatewayInfo>,
-    /// These two also have sections.
+    /// These three also have sections.
     #[serde(skip)]
     pub(crate) quorum: QuorumState,
     #[serde(skip)]
     pub(crate) standings: Standings,
+    #[serde(skip)]
+    pub(crate) permitted_recovery_keys: BTreeMap<IssuerId, PublicKey>,
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
@@ -111,6 +113,7 @@ impl Directory {
             gateways: BTreeMap::new(),
             quorum: QuorumState::default(),
             standings: Standings::default(),
+            permitted_recovery_keys: BTreeMap::new(),
             names_digest: OnceLock::new(),
             member_keys: OnceLock::new(),
         };

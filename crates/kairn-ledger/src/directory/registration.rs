@@ -72,7 +72,25 @@ impl Directory {
         Ok(id.into())
     }
 
-    /// A second one is rejected, because a thief of the issuer's key would replace the first.
+    pub(crate) fn permit_recovery_key(
+        &mut self,
+        issuer: IssuerId,
+        key: PublicKey,
+    ) -> Result<(), Rejection> {
+        self.check_issuer(issuer)?;
+        self.permitted_recovery_keys.insert(issuer, key);
+        Ok(())
+    }
+
+    fn check_issuer(&self, issuer: IssuerId) -> Result<(), Rejection> {
+        if issuer.0 >= self.issuer_count {
+            return Err(Rejection::Invalid(format!("issuer {issuer} does not exist")));
+        }
+        Ok(())
+    }
+
+    /// It needs the issuer and the operator, so that neither a leaked key of the issuer nor a quorum gains a
+    /// lasting power. It is never replaced in this way.
     pub(crate) fn add_recovery_key(
         &mut self,
         issuer: IssuerId,
@@ -81,6 +99,10 @@ impl Directory {
         let principal = Principal::IssuerRecovery(issuer);
         if self.keys.contains_key(&principal) {
             return Err(Rejection::AlreadyRegistered(format!("the {principal}")));
+        }
+        if self.permitted_recovery_keys.get(&issuer) != Some(&key) {
+            let cause = format!("the operator has not permitted {key} as the {principal}");
+            return Err(Rejection::Invalid(cause));
         }
         self.set_key(principal, key)
     }
@@ -107,9 +129,7 @@ impl Directory {
         issuer: IssuerId,
         isins: &[String],
     ) -> Result<u32, Rejection> {
-        if issuer.0 >= self.issuer_count {
-            return Err(Rejection::Invalid(format!("issuer {issuer} does not exist")));
-        }
+        self.check_issuer(issuer)?;
         let first_id = self.asset_count() as u32;
         check_capacity(
             "instruments",

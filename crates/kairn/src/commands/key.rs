@@ -31,7 +31,7 @@ enum KeyCommand {
     /// Replace the key of the operator, an issuer or an auditor, or a recovery key, in the ledger
     /// and in its file. The old key stays in FILE.replaced-*. Safe to repeat after a failure
     Rotate,
-    /// As an issuer: register the offline key that can replace the issuer's own. Only the first one counts
+    /// As an issuer: register the offline key that can replace the issuer's own, once the operator has permitted it
     AddRecovery {
         /// The recovery key's public key, as `kairn keygen` printed it
         public_key: PublicKey,

@@ -6,13 +6,13 @@ use anyhow::{Context, bail, ensure};
 use kairn_api::load_toml;
 use kairn_client::{Client, Directory, DirectoryCache};
 use kairn_protocol::{
-    AuditorId, BatchId, Capability, Command, IssuerId, Receipt, Rules, limits::MAX_COMMAND_ITEMS,
-    normalize_bic, parse_isin,
+    AuditorId, BatchId, Capability, Command, IssuerId, PublicKey, Receipt, Rules,
+    limits::MAX_COMMAND_ITEMS, normalize_bic, parse_isin,
 };
 use kairn_table::Row;
 use serde_json::json;
 
-use super::rules::find_last_activation;
+use super::rules::{find_last_activation, require_capability};
 use crate::{
     commands::keygen::AdmissionRequest,
     input::{FileArgs, InputFile, Record, Totals, schemas::LIST_INSTRUMENTS},
@@ -71,6 +71,19 @@ pub async fn admit_key(
 ) -> anyhow::Result<()> {
     let id = execute_admission(client, &command).await?;
     output.print(&json!({ "id": id }), || format!("admitted {role} {id}"))
+}
+
+pub async fn permit_recovery_key(
+    client: &Client,
+    issuer: u16,
+    key: PublicKey,
+    output: Output,
+) -> anyhow::Result<()> {
+    require_capability(client, Capability::AssetServicing).await?;
+    client.execute(&Command::PermitRecoveryKey { issuer: IssuerId(issuer), key }).await?;
+    output.print(&json!({ "issuer": issuer, "recovery_key": key }), || {
+        format!("issuer {issuer} can now run `kairn key add-recovery {key}`")
+    })
 }
 
 pub async fn revoke_auditor(client: &Client, id: u16, output: Output) -> anyhow::Result<()> {

@@ -51,6 +51,8 @@ enum OnlineCommand {
     },
     /// Admit a depository, and print its issuer id
     AdmitIssuer { public_key: PublicKey },
+    /// Let an issuer register this recovery key, with `kairn key add-recovery`. The central bank is issuer 0
+    PermitRecoveryKey { issuer: u16, public_key: PublicKey },
     /// Admit an auditor, who can read everything and write nothing
     AdmitAuditor { public_key: PublicKey },
     /// Revoke an auditor's key, by the id that its admission printed. It needs rules 2
@@ -147,6 +149,9 @@ async fn run_online(
         }
         AdmitAuditor { public_key: key } => {
             admission::admit_key(client, "auditor", Command::AdmitAuditor { key }, output).await
+        }
+        PermitRecoveryKey { issuer, public_key } => {
+            admission::permit_recovery_key(client, issuer, public_key, output).await
         }
         RevokeAuditor { id } => admission::revoke_auditor(client, id, output).await,
         ListInstruments(args) => admission::list_instruments(client, args, output).await,

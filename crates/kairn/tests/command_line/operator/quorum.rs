@@ -89,6 +89,7 @@ fn replacement_of_a_replica_takes_two_proposals_in_one_file() {
 fn recovery_key_replaces_the_lost_key_of_an_issuer() {
     let workspace = Workspace::start_trading_network("");
     let [first, second] = ["first", "second"].map(|name| workspace.generate_key(name));
+    workspace.get_text(&format!("operator permit-recovery-key 0 {first}"));
     workspace.get_text(&format!("key add-recovery {first} --as central-bank"));
     let second_key = format!("key add-recovery {second} --as central-bank");
     workspace.expect_error(&second_key, 1, "already registered");
