@@ -11,4 +11,4 @@ The trade stays pending. Once such a trade is due, it ages as that counterparty'
 
 **Why it is open.** A fix changes a rule in the ledger and the auditor. Meanwhile the submitter cancels, and both submit under a current trade date, or the operator raises `retention_days` beforehand.
 
-**Test.** `tests/known_issues/test_dated_trades_after_retention.py`.
+**Test.** `tests/known_issues/test_dated_trades_after_retention.py`. The match was accepted in 3 of 10 runs, for a reason that was not traced, so the test is marked as a race.

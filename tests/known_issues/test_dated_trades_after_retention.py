@@ -52,7 +52,7 @@ def test_wait_for_parent_reports_a_child_that_was_cancelled_a_week_ago(advance_c
         assert dealer.get_trade("SALE", today).children == [cancelled.trade_id, remainder.trade_id]
 
 
-@mark_known_issue("F441")
+@mark_known_issue("F441", is_race=True)
 def test_trade_can_be_matched_before_its_settlement_date(advance_clock, network):
     today = datetime.now(UTC).date()
     forward = build_trade("FORWARD", today, BANK, settlement_date=today + timedelta(8), **SIZES)
