@@ -126,7 +126,7 @@ to five kinds each. The longest wait of a member was 108 ms for `kill-leader`, 7
 | a replica's peak memory, with a backlog of 7.2 to 7.3 million trades | 1,599 to 1,629 MiB | 1,592 to 1,650 MiB | 1,556 MiB |
 | batches to drain it, beside new trades | 9 | 9 | 9 |
 
-Finality is slowest just before the backlog exceeds `max_retry_trades`, when all of it is [retried](../docs/commands.md#earlier-rules). The exclusion times are
+Finality is slowest just before the backlog exceeds `max_retry_trades`, when all of it is [retried](../docs/earlier-releases.md#earlier-rules). The exclusion times are
 wall time on a shared core, and cover the rounds. Building the legs comes before them, and is linear in the trades.
 
 With `--workload delivery-fails --batches 4`, with 0.3.0 on the contended host, 99.07 to 99.10% of trades settle in their first batch. Ack p99 is 67 to 83 ms, and

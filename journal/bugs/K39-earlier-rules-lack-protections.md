@@ -4,7 +4,7 @@ Status: retired
 
 **Found by** a model reading the records of release 0.5.0.
 
-**How it showed.** Before rules 4 there is no matching, no conflict hold, no standby and no order of delayed commands. [Commands](../../docs/commands.md#earlier-rules) lists what each version lacks.
+**How it showed.** Before rules 4 there is no matching, no conflict hold, no standby and no order of delayed commands. [Commands](../../docs/earlier-releases.md#earlier-rules) lists what each version lacks.
 
 **Cause.** Replicas of two releases must compute the same results, so a change of a result waits for its activation, and that waits for every member.
 

@@ -85,7 +85,7 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         let today = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
         let message = format!(
             "Trades dated {last_date} or earlier are refused, because release 0.4.0 may have accepted \
-             their ids with spaces. See `skips_padded_id_check` in docs/upgrades.md."
+             their ids with spaces. See `skips_padded_id_check` in docs/earlier-releases.md."
         );
         report(true, today <= last_date, "padded_ids_possible", &message);
     }

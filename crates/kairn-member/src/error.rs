@@ -40,13 +40,13 @@ pub enum MemberError {
     Superseded { active_epoch: NodeEpoch },
     #[error(
         "data_directory has files of release 0.4.0 or earlier, and is unchanged. Run release 0.6.0 on \
-         it until the node is ready, and then start this release; see docs/upgrades.md"
+         it until the node is ready, and then start this release; see docs/earlier-releases.md"
     )]
     OutdatedDataDirectory,
     #[error(
         "no trade was taken: release 0.4.0 may have accepted trade ids with spaces for the trade dates \
          through {0}, and this node cannot tell their repeats from new trades. If the back office \
-         never changes an id, set skips_padded_id_check = true in member.toml; see docs/upgrades.md"
+         never changes an id, set skips_padded_id_check = true in member.toml; see docs/earlier-releases.md"
     )]
     PaddedIdsPossible(TradeDate),
     #[error("the key belongs to {0}, not to a member")]

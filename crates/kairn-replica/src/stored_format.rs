@@ -27,7 +27,7 @@ pub(crate) fn check_directory_age(
     {
         return Err(ReplicaError::Config(format!(
             "{} was last used before rules 5, and is unchanged. Run release 0.6.0 on it until rules \
-             5 are active, and then start this release; see docs/upgrades.md",
+             5 are active, and then start this release; see docs/earlier-releases.md",
             config.data_directory.display()
         )));
     }

@@ -5,6 +5,11 @@
 //! summaries and the `record` to the `check`. All of that reaches the machines through one `driver`
 //! trait, which `process` implements with real processes, and `simulation` from one seed in
 //! simulated time. See `docs/testing.md`.
+//!
+//! To add a fault, write a function like `faults/postponement.rs`, and list it in `faults/mod.rs`.
+//! To add a command, add an arm to `play_action` in `workload/actions.rs`; if it changes an account,
+//! read that in `check/stream/commands.rs`. A new `check!` makes
+//! `every_check_fails_for_some_corruption` fail until a corrupted record triggers it.
 
 mod check;
 mod clock;

@@ -1,4 +1,4 @@
-"""The procedure "A ledger with earlier rules" of docs/backup.md."""
+"""The procedure "A ledger with earlier rules" of docs/earlier-releases.md."""
 
 import json
 import re

@@ -231,7 +231,7 @@ fn merge_problems(
     {
         let message = format!(
             "The ledger has rules {}, under which a loss of data resets no member's permissions. If \
-             this pause follows one, see \"A ledger with earlier rules\" in docs/backup.md before you resume.",
+             this pause follows one, see \"A ledger with earlier rules\" in docs/earlier-releases.md before you resume.",
             view.rules_version
         );
         problems.push(Problem::new_warning("earlier_rules", message));
