@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from datetime import date
 
 from kairn import Balances, Deposited, Settled, Withdrawn
 
@@ -9,7 +10,6 @@ from .history import History, sum_transfers
 from .record import CURRENCY
 from .report import Report
 
-DAY_MS = 86_400_000
 BalanceSet = frozenset[tuple[str, int]]
 
 
@@ -127,15 +127,15 @@ def check_cash_caps(history: History, report: Report) -> None:
     for bic, member in history.members.items():
         settings = record.members[bic]
         check_standing_caps(history, report, bic)
-        daily_debits = Counter[int]()
+        daily_debits = Counter[date | None]()
         for batch_id, event in member.settlements.items():
             debit = -sum_transfers(event)[CURRENCY]
             if debit <= 0:
                 continue
             cap = sum_standing_caps(history, bic, history.settlement_times[batch_id])
             evidence = (bic, batch_id, debit, cap)
-            if settings.daily_cash_limit is not None and batch_id in member.calls:
-                day = member.calls[batch_id].close_time_ms // DAY_MS
+            if settings.daily_cash_limit is not None:
+                day = event.business_date
                 daily_debits[day] += debit
                 is_within = daily_debits[day] <= settings.daily_cash_limit + cap
                 check(
@@ -180,7 +180,8 @@ def check_commands(history: History, report: Report) -> None:
         for repeat in answers[1:]:
             is_equal = repeat.outcome == answers[0].outcome
             is_equal &= (
-                command.action not in ("revoke", "cancel") or repeat.value == answers[0].value
+                command.action not in ("revoke", "cancel", "split")
+                or repeat.value == answers[0].value
             )
             check("CommandsOnce", "the first result", is_equal, answers[0], repeat)
         if command.action == "deposit":

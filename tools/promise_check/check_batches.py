@@ -4,10 +4,10 @@ from collections import Counter, defaultdict
 
 from kairn import FundingCalled, Settled
 
-from .carried_trades import COVER_REASON_SUFFIXES, list_carried_numbers
 from .history import History, compute_net, sum_transfers
 from .record import BATCH_INTERVAL_MS, CURRENCY, BatchRead
 from .report import Report
+from .trade_states import COVER_REASON_SUFFIXES, list_carried_numbers
 
 MAX_EXCLUSION_ROUNDS = 17
 

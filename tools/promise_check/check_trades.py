@@ -1,11 +1,15 @@
 """Checks the answers about single trades against the members' events."""
 
+import itertools
 import math
 from collections import Counter
 
-from .history import History, get_terms
-from .record import is_date_rejection, is_suspension_rejection
+from kairn import AcceptedTrade
+
+from .history import History, get_root_id, get_terms
+from .record import Command, is_date_rejection, is_held_row, is_suspension_rejection
 from .report import Report
+from .trade_states import list_unmatched_cancellations
 
 
 def check_answers(history: History, report: Report) -> None:
@@ -46,6 +50,20 @@ def check_answers(history: History, report: Report) -> None:
                 )
 
 
+def check_row_order(history: History, report: Report) -> None:
+    """The new trades of one request and counterparty get ascending numbers."""
+    for submission in history.record.submissions:
+        last_numbers: dict[frozenset[str], int] = {}
+        for trade, result in zip(submission.trades, submission.results or (), strict=False):
+            if result.status == "accepted" and result.trade_number is not None:
+                parties = frozenset((trade.buyer, trade.seller))
+                previous, last_numbers[parties] = last_numbers.get(parties), result.trade_number
+                if previous is not None:
+                    is_ordered = previous < result.trade_number
+                    evidence = (submission.member, submission.start, result, previous)
+                    report.check_rule("Order", "ascending numbers", is_ordered, evidence)
+
+
 def check_rejected_trades(history: History, report: Report) -> None:
     """The clients repeat a rejected trade until it is acknowledged, or else never again."""
     answers = [
@@ -75,7 +93,8 @@ def check_accepted_trades(history: History, report: Report) -> None:
             check("ExactlyOnce", "a unique id and number", is_unique, bic, trade)
             check("Privacy", "an own trade", bic in (trade.buyer, trade.seller), bic, trade)
     for trade in history.trades.values():
-        number, terms, parties = trade.trade_number, get_terms(trade), (trade.buyer, trade.seller)
+        number, parties = trade.trade_number, (trade.buyer, trade.seller)
+        terms = get_terms(history.trades[get_root_id(trade.trade_id)])
         buyer, seller = history.members[trade.buyer], history.members[trade.seller]
         send_times = [history.send_times.get((bic, terms), math.inf) for bic in parties]
         check("TradeDurability", "a submission", min(send_times) < math.inf, trade)
@@ -111,12 +130,14 @@ def check_holds(history: History, report: Report) -> None:
         (submission.member, result.trade_id)
         for submission in history.record.submissions
         if history.record.is_durable(submission.end)
-        for result in submission.results or ()
-        if result.is_counterparty_trade_held
+        for trade, result in zip(submission.trades, submission.results or (), strict=False)
+        if result.is_counterparty_trade_held or (result.is_acknowledged and is_held_row(trade))
     )
-    for hold in sorted(holds):
-        times = (release_times.get(hold, math.inf), history.get_settlement_time(hold[1]))
-        report.check_rule("Holds", "an earlier release", times[0] <= times[1], hold, times)
+    for bic, trade_id in sorted(holds):
+        for leaf in history.list_leaves(trade_id):
+            releases = (release_times.get((bic, it), math.inf) for it in history.list_lineage(leaf))
+            times = (min(releases), history.get_settlement_time(leaf))
+            report.check_rule("Holds", "an earlier release", times[0] <= times[1], bic, leaf, times)
 
 
 def check_rejected_instructions(history: History, report: Report) -> None:
@@ -124,7 +145,7 @@ def check_rejected_instructions(history: History, report: Report) -> None:
     record = history.record
     for command, *_ in history.answers.values():
         status, batch_id = history.get_outcome(command.subject)
-        if "not an unsettled trade" not in command.error or status == "cancelled":
+        if "not an unsettled trade" not in command.error or status in ("cancelled", "split"):
             continue
         close_time = math.inf
         if call := history.members[command.member].calls.get(batch_id or 0):
@@ -135,20 +156,39 @@ def check_rejected_instructions(history: History, report: Report) -> None:
             report.check_rule("Rejections", "a final trade", is_late, command, close_time)
 
 
+def is_closed_out(history: History, trade: AcceptedTrade, request: Command) -> bool:
+    """Return whether the other party may have been in default when `request` applied."""
+    start = history.first_attempts[request.key].start
+    return any(
+        interval.member in {trade.buyer, trade.seller} - {request.member}
+        and start <= interval.end
+        and interval.start <= request.end
+        for interval in history.record.list_intervals("default")
+    )
+
+
 def check_cancellations(history: History, report: Report) -> None:
     requests = {(item.member, item.subject): item for item in history.list_applied("cancel")}
     for request in requests.values():
         trade = history.trades.get(request.subject)
         parties = (trade.buyer, trade.seller) if trade else ()
         if request.value or all((bic, request.subject) in requests for bic in parties):
-            status, _ = history.get_outcome(request.subject)
-            report.check_rule("Cancellation", "no settlement", status == "cancelled", request)
+            # An instruction for a split trade leaves the children that a close has selected.
+            statuses = [history.get_outcome(it)[0] for it in history.list_leaves(request.subject)]
+            report.check_rule("Cancellation", "no settlement", "cancelled" in statuses, request)
+    unmatched_cancellations = list_unmatched_cancellations(history)
     for trade in history.trades.values():
         if history.get_outcome(trade.trade_id)[0] == "cancelled":
-            # The submitter of an unmatched trade needs no consent from the other party.
-            has_consent = all(
-                (bic, trade.trade_id) in requests or history.record.members[bic].requires_match
-                for bic in (trade.buyer, trade.seller)
+            keys = itertools.product(
+                (trade.buyer, trade.seller), history.list_lineage(trade.trade_id)
+            )
+            own_requests = [requests[key] for key in keys if key in requests]
+            predecessors = history.list_leaves(trade.after) if trade.after else []
+            has_consent = (
+                len({request.member for request in own_requests}) == 2
+                or (bool(own_requests) and trade.trade_number in unmatched_cancellations)
+                or any(is_closed_out(history, trade, request) for request in own_requests)
+                or any(history.get_outcome(it)[0] == "cancelled" for it in predecessors)
             )
             report.check_rule("Cancellation", "consent", has_consent, trade)
 
@@ -167,6 +207,8 @@ def check_trade_reads(history: History, report: Report) -> None:
             settlement_time = history.get_settlement_time(read.trade_id)
             is_fresh = read.start <= settlement_time
             check("LinearizableReads", "no stale status", is_fresh, read, outcome, settlement_time)
+        elif details and details.status == "split":
+            check("LinearizableReads", "the final outcome", outcome[0] == "split", read, outcome)
         elif details:
             is_final = (details.status, details.final_batch) == outcome
             check("LinearizableReads", "the final outcome", is_final, read, outcome)

@@ -1,6 +1,7 @@
 """Checks a complete record against every promise. It runs no process and reads no file."""
 
-from . import check_accounts, check_batches, check_trades
+from . import check_accounts, check_batches, check_business_day, check_trades
+from .check_projections import check_projections
 from .history import History, get_terms
 from .record import Record
 from .report import Report
@@ -52,7 +53,7 @@ def check_minority_refusal(history: History, report: Report) -> None:
 def check_observations(history: History, report: Report) -> None:
     for item in history.record.observations:
         report.check_rule(item.promise, "the documented result", item.actual == item.expected, item)
-    cancelled_count = sum(status == "cancelled" for status, _ in history.outcomes.values())
+    cancelled_count = sum(status != "settled" for status, _ in history.outcomes.values())
     expected = {"accepted": len(history.trades), "cancelled": cancelled_count, "pending": 0}
     actual = history.record.audit_totals
     report.check_rule("Audit", "the clients' totals", actual == expected, actual, expected)
@@ -62,6 +63,7 @@ def check_record(record: Record) -> Report:
     history, report = History(record), Report()
     for check in (
         check_trades.check_answers,
+        check_trades.check_row_order,
         check_trades.check_rejected_trades,
         check_trades.check_accepted_trades,
         check_trades.check_suspensions,
@@ -80,6 +82,10 @@ def check_record(record: Record) -> Report:
         check_accounts.check_cash_caps,
         check_accounts.check_funding_stops,
         check_accounts.check_commands,
+        check_business_day.check_optional_terms,
+        check_business_day.check_splits,
+        check_business_day.check_calendar,
+        check_projections,
         check_streams,
         check_minority_refusal,
         check_observations,

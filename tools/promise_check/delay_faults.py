@@ -4,19 +4,23 @@ import re
 import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from local_network import check_equal
+from msgspec.structs import asdict
 
-from kairn import MemberClient, Trade, TradeResult
+from kairn import MemberClient, Trade, TradeResult, TradeWithOptions
 
 from .founding import BROKER, MATCHING_MEMBER, STOPPING_MEMBER
 from .injector import Fault, Injector
 from .proxies import HttpDelayProxy, TlsDelayProxy
-from .record import Submission, is_suspension_rejection
+from .record import Record, Submission, is_suspension_rejection
 from .recorder import REQUEST_TIMEOUT_SECONDS
 
 # Without an order among the operator's commands, a delayed one applies in about a third of trials.
 OPERATOR_TRIAL_COUNT = 12
+# The load retries during a suspension, which must end before its timeout.
+TRIALS_PER_SUSPENSION = 3
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 # The signed `reinstate` takes about 110 bytes. Queries take less, and the first headers more.
 # A trial counts only if its exit code shows that the command was in transit.
@@ -40,6 +44,14 @@ def delay_request(
         check_equal("whether a request is in transit", bool(proxy.delayed_request), True)
         yield
         recorder.print_step(f"the delayed request of {bic} got {proxy.deliver_request()}")
+
+
+def submit_recorded_trades(record: Record, trades: list[Trade], client: MemberClient) -> None:
+    """`client` must be the broker's."""
+    submission = Submission(BROKER, trades, record.get_time())
+    record.submissions.append(submission)
+    results = client.submit_trades(trades)
+    submission.end, submission.results = record.get_time(), results
 
 
 def delay_funding_resume(injector: Injector) -> None:
@@ -69,6 +81,23 @@ def delay_bulk_release(injector: Injector) -> None:
     recorder.send_command(BROKER, "release", trade.trade_id)
 
 
+def delay_held_row(injector: Injector) -> None:
+    """A copy of a row with `hold` arrives after the release of its trade."""
+    recorder, record = injector.recorder, injector.record
+    trade = injector.create_workload("held").build_trade(BROKER, MATCHING_MEMBER)
+    rows: list[Trade] = [TradeWithOptions(**asdict(trade), hold=True)]
+    with delay_request(injector, BROKER, partial(submit_recorded_trades, record, rows)):
+        recorder.send_command(BROKER, "release", trade.trade_id)
+    injector.network.wait_for_batches(2)
+    get_trade = partial(recorder.get_client(BROKER).get_trade, trade.trade_id, trade.trade_date)
+    pending = recorder.retry_call(f"the look-up of {trade.trade_id}", get_trade).pending
+    record.add_observation(
+        "Order", "is_held after a delayed row", pending and pending.is_held, False
+    )
+    recorder.send_command(BROKER, "release", trade.trade_id)
+    recorder.submit_trades(MATCHING_MEMBER, [trade])
+
+
 @contextmanager
 def suspend_member(injector: Injector, bic: str) -> Iterator[None]:
     interval = injector.record.begin_interval("suspension")
@@ -83,13 +112,7 @@ def delay_rejected_trade(injector: Injector) -> None:
     """`check_rejected_trades` reports the trade if its first copy is accepted."""
     record, network = injector.record, injector.network
     trades = [injector.create_workload("rejected").build_trade(BROKER, STOPPING_MEMBER)]
-
-    def submit_trades(client: MemberClient) -> None:
-        submission = Submission(BROKER, trades, record.get_time())
-        record.submissions.append(submission)
-        results = client.submit_trades(trades)
-        submission.end, submission.results = record.get_time(), results
-
+    submit_trades = partial(submit_recorded_trades, record, trades)
     with suspend_member(injector, STOPPING_MEMBER), delay_request(injector, BROKER, submit_trades):
         network.run_operator_command("reinstate", STOPPING_MEMBER)
 
@@ -113,7 +136,7 @@ def delay_reinstatement(injector: Injector) -> None:
     network_file = (network.directory / "network/network.toml").read_text()
     trial_count = 0
 
-    def run_trial() -> None:
+    def run_trial(expected_count: int) -> None:
         nonlocal trial_count
         with TlsDelayProxy(COMMAND_RECORD_LENGTHS) as proxy:
             proxied_file = re.sub(
@@ -136,10 +159,16 @@ def delay_reinstatement(injector: Injector) -> None:
                 is_rejected = is_suspension_rejection(submit_once(injector, BROKER, trade))
                 subject = f"whether {trade.trade_id} was rejected after a delayed `reinstate`"
                 injector.record.add_observation("Suspension", subject, is_rejected, True)
-        check_equal(f"the delayed commands ({result.stderr})", trial_count, OPERATOR_TRIAL_COUNT)
+        check_equal(f"the delayed commands ({result.stderr})", trial_count, expected_count)
 
-    with suspend_member(injector, STOPPING_MEMBER):
-        network.wait_for_check(run_trial)
+    while trial_count < OPERATOR_TRIAL_COUNT:
+        with suspend_member(injector, STOPPING_MEMBER):
+            network.wait_for_check(partial(run_trial, trial_count + TRIALS_PER_SUSPENSION))
 
 
-MEMBER_DELAY_FAULTS: list[Fault] = [delay_funding_resume, delay_bulk_release, delay_rejected_trade]
+MEMBER_DELAY_FAULTS: list[Fault] = [
+    delay_funding_resume,
+    delay_bulk_release,
+    delay_held_row,
+    delay_rejected_trade,
+]

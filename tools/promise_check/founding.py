@@ -11,8 +11,9 @@ from .record import BATCH_INTERVAL_MS, CURRENCY, MemberSettings
 DEALER, BROKER, MATCHING_MEMBER = "DEALDEFF", "BROKDEFF", "MTCHDEFF"
 DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER = "DAYLDEFF", "CAPSDEFF"
 LOW_BALANCE_MEMBER, STOPPING_MEMBER = "LOWBDEFF", "STOPDEFF"
-# In the order of their member ids.
-MEMBERS = {
+# They trade only with each other, and their standbys take over by themselves. The seller's is linked.
+MARKET_MEMBERS = MARKET_SELLER, MARKET_BUYER = "MKTSDEFF", "MKTBDEFF"
+ORDINARY_MEMBERS = {
     DEALER: MemberSettings(),
     BROKER: MemberSettings(),
     MATCHING_MEMBER: MemberSettings(requires_match=True),
@@ -23,12 +24,17 @@ MEMBERS = {
     LOW_BALANCE_MEMBER: MemberSettings(batch_cash_limit=150_000),
     STOPPING_MEMBER: MemberSettings(),
 }
+# In the order of their member ids.
+MEMBERS = ORDINARY_MEMBERS | dict.fromkeys(MARKET_MEMBERS, MemberSettings(requires_match=True))
 STANDBY_MEMBERS = (DEALER, DAILY_LIMIT_MEMBER, STOPPING_MEMBER)
 FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", "XS0000000025")
 # Nobody holds it until the faults have ended.
 UNFUNDED_ISIN = "GB0002634946"
+# The market's seller gets less of it than it sells.
+SCARCE_ISIN = "DE0001102580"
+LEASE_TIMEOUT_SECONDS = 3
 REPLICA_COUNT, GATEWAY_COUNT = 5, 2
-FIRST_API_PORT, FIRST_GATEWAY_PORT = 7300, 7600
+FIRST_API_PORT, FIRST_GATEWAY_PORT, FIRST_PEER_PORT = 7300, 7600, 7700
 
 COMMON_CONFIG = 'network_file = "../../network.toml"\nkey_file = "key.pem"\n'
 # The defaults of docs/deployment.md.
@@ -42,7 +48,19 @@ snapshot_interval_batches = 5
 
 
 def list_member_nodes(bic: str) -> list[str]:
-    return [f"members/{bic}", *([f"members/{bic}-standby"] if bic in STANDBY_MEMBERS else [])]
+    has_standby = bic in STANDBY_MEMBERS or bic in MARKET_MEMBERS
+    return [f"members/{bic}", *([f"members/{bic}-standby"] if has_standby else [])]
+
+
+def format_takeover_config(bic: str, node_index: int) -> str:
+    if bic not in MARKET_MEMBERS:
+        # The recorder chooses the active node itself.
+        return "takes_over = false\n"
+    config = f"lease_timeout_ms = {1000 * LEASE_TIMEOUT_SECONDS}\n"
+    if bic == MARKET_SELLER:
+        config += f'[peer]\nlisten_address = "127.0.0.1:{FIRST_PEER_PORT + node_index}"\n'
+        config += f'address = "127.0.0.1:{FIRST_PEER_PORT + 1 - node_index}"\n'
+    return config
 
 
 def generate_key(network: RoutedNetwork, name: str) -> str:
@@ -84,10 +102,9 @@ def create_member(network: RoutedNetwork, bic: str, first_port: int) -> None:
         if is_standby:
             config_path.parent.mkdir()
             shutil.copy(network.get_path(primary_node, "key.pem"), config_path.parent)
-        # The recorder chooses the active node itself.
         config_path.write_text(
             f'{COMMON_CONFIG}data_directory = "data"\nstandby = {str(is_standby).lower()}\n'
-            f"takes_over = false\n[funding]\n{funding}"
+            f"{format_takeover_config(bic, index)}[funding]\n{funding}"
             f'[api]\nlisten_address = "127.0.0.1:{first_port + index}"\ntoken_file = "api-token"\n'
         )
         network.start_nodes(node)
@@ -125,7 +142,7 @@ def admit_parties(network: RoutedNetwork, allocate_address: Callable[[str], str]
     for arguments in (
         ("admit-issuer", generate_key(network, "depository")),
         ("admit-auditor", generate_key(network, "auditor")),
-        ("list-instruments", "--issuer=1", *FUNDED_ISINS, UNFUNDED_ISIN),
+        ("list-instruments", "--issuer=1", *FUNDED_ISINS, UNFUNDED_ISIN, SCARCE_ISIN),
         ("parameters", f"--batch-interval-ms={BATCH_INTERVAL_MS}"),
         ("parameters", f"--funding-timeout-ms={BATCH_INTERVAL_MS * 6 // 5}"),
     ):

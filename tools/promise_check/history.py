@@ -3,17 +3,26 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 
 from kairn import AcceptedTrade, Event, FundingCalled, Settled, Trade, TradeAccepted
+from kairn.events import TradeSplit
 
 from .record import CURRENCY, Command, Record
 
 Terms = tuple[object, ...]
+CHILD_SEPARATOR = "·"
+DEFAULT_OPTIONS = {"settlement_date": None, "kind": "dvp", "after": None, "allows_partial": False}
 
 
 def get_terms(trade: Trade | AcceptedTrade) -> Terms:
-    parties = (trade.buyer, trade.seller)
-    return (trade.trade_id, trade.trade_date, *parties, trade.isin, trade.quantity, trade.amount)
+    parties, sizes = (trade.buyer, trade.seller), (trade.quantity, trade.amount)
+    options = (getattr(trade, name, default) for name, default in DEFAULT_OPTIONS.items())
+    return (trade.trade_id, trade.trade_date, *parties, trade.isin, *sizes, *options)
+
+
+def get_root_id(trade_id: str) -> str:
+    return trade_id.partition(CHILD_SEPARATOR)[0]
 
 
 def compute_net(bic: str, trades: Iterable[AcceptedTrade]) -> Counter[str]:
@@ -37,6 +46,9 @@ class MemberHistory:
         self.events = events
         self.accepted_trades = [item.trade for item in events if isinstance(item, TradeAccepted)]
         self.trades = {trade.trade_number: trade for trade in self.accepted_trades}
+        # By the parent's id.
+        self.children: dict[str, list[AcceptedTrade]] = {}
+        self._add_children()
         self.calls = {item.batch_id: item for item in events if isinstance(item, FundingCalled)}
         self.settlements = {item.batch_id: item for item in events if isinstance(item, Settled)}
         # Trade numbers, by batch.
@@ -46,7 +58,7 @@ class MemberHistory:
         self.settled_numbers: dict[int, set[int]] = {}
         # The status and the final batch, by trade number.
         self.outcomes: dict[int, tuple[str, int]] = {}
-        for trade in self.accepted_trades:
+        for trade in self.trades.values():
             self.new_numbers[trade.batch_id].add(trade.trade_number)
         for batch_id, event in self.settlements.items():
             frozen = self.new_numbers[batch_id].union(event.retried).difference(event.cancelled)
@@ -54,7 +66,30 @@ class MemberHistory:
             self.frozen_numbers[batch_id], self.rolled_numbers[batch_id] = frozen, rolled
             self.settled_numbers[batch_id] = frozen - rolled
             self.outcomes.update(dict.fromkeys(frozen - rolled, ("settled", batch_id)))
-            self.outcomes.update(dict.fromkeys(event.cancelled, ("cancelled", batch_id)))
+            for trade in self.list_trades(event.cancelled):
+                status = "split" if trade.trade_id in self.children else "cancelled"
+                self.outcomes[trade.trade_number] = (status, batch_id)
+
+    def _add_children(self) -> None:
+        collecting_batch = 1
+        for event in self.events:
+            if isinstance(event, FundingCalled):
+                collecting_batch = event.batch_id + 1
+            elif isinstance(event, TradeSplit):
+                parent = self.trades[event.trade_number]
+                children = self.children[parent.trade_id] = [
+                    replace(
+                        parent,
+                        trade_id=f"{get_root_id(parent.trade_id)}{CHILD_SEPARATOR}{child.part}",
+                        trade_number=child.trade_number,
+                        batch_id=collecting_batch,
+                        quantity=child.quantity,
+                        amount=child.amount,
+                        parent_number=parent.trade_number,
+                    )
+                    for child in event.children
+                ]
+                self.trades.update((child.trade_number, child) for child in children)
 
     def list_trades(self, numbers: Iterable[int]) -> list[AcceptedTrade]:
         return [self.trades[number] for number in numbers if number in self.trades]
@@ -70,10 +105,12 @@ class History:
             for bic, pages in record.pages.items()
         }
         self.trades: dict[str, AcceptedTrade] = {}
+        self.children: dict[str, list[AcceptedTrade]] = {}
         self.outcomes: dict[int, tuple[str, int]] = {}
         self.digests: dict[int, str] = {}
         for member in self.members.values():
-            self.trades.update((trade.trade_id, trade) for trade in member.accepted_trades)
+            self.trades.update((trade.trade_id, trade) for trade in member.trades.values())
+            self.children.update(member.children)
             self.outcomes.update(member.outcomes)
             for batch_id, settlement in member.settlements.items():
                 self.digests[batch_id] = settlement.settlement_digest
@@ -120,6 +157,22 @@ class History:
         trade = self.trades.get(trade_id)
         return self.outcomes.get(trade.trade_number if trade else -1, ("pending", None))
 
+    def list_leaves(self, trade_id: str) -> list[str]:
+        """Return `trade_id`, or the ids of the unsplit trades that have replaced it."""
+        children = self.children.get(trade_id, ())
+        return [leaf for it in children for leaf in self.list_leaves(it.trade_id)] or [trade_id]
+
+    def list_lineage(self, trade_id: str) -> list[str]:
+        """Return `trade_id` and the ids of its ancestors."""
+        trade = self.trades.get(trade_id)
+        if trade is None or trade.parent_number is None:
+            return [trade_id]
+        parent = self.members[trade.seller].trades[trade.parent_number]
+        return [trade_id, *self.list_lineage(parent.trade_id)]
+
     def get_settlement_time(self, trade_id: str) -> float:
+        """Return when the trade, or the first of its children, was seen to have settled."""
+        if children := self.children.get(trade_id):
+            return min(self.get_settlement_time(child.trade_id) for child in children)
         status, batch_id = self.get_outcome(trade_id)
         return self.settlement_times[batch_id] if status == "settled" and batch_id else math.inf

@@ -17,6 +17,7 @@ from .founding import (
     DEALER,
     MATCHING_MEMBER,
     MEMBERS,
+    ORDINARY_MEMBERS,
     STANDBY_MEMBERS,
     list_member_nodes,
 )
@@ -36,7 +37,7 @@ def ensure_active(injector: Injector, bic: str) -> None:
 
 
 def sample_active_nodes(injector: Injector) -> dict[str, str]:
-    bics = injector.generator.sample(list(MEMBERS), 3)
+    bics = injector.generator.sample(list(ORDINARY_MEMBERS), 3)
     return {bic: injector.recorder.active_nodes[bic] for bic in bics}
 
 
@@ -164,7 +165,7 @@ def crash_every_node(injector: Injector) -> None:
         with network.crash_and_restart(*member_nodes, *network.gateways):
             pass
     network.wait_for_all_replicas()
-    map_concurrently(partial(ensure_active, injector), MEMBERS)
+    map_concurrently(partial(ensure_active, injector), ORDINARY_MEMBERS)
     # The node sends its outbox in order, so the older trades precede this one.
     recorder.submit_trades(BROKER, [workload.build_trade(BROKER, DEALER)])
     network.wait_for_batches(2)

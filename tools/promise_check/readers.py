@@ -4,6 +4,7 @@ import json
 import random
 import time
 from contextlib import suppress
+from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
@@ -11,10 +12,13 @@ from local_network import check_equal
 
 from kairn import CursorAbandonedError, Event, KairnError, NotFoundError
 
-from .founding import MEMBERS, list_member_nodes
+from .founding import MARKET_MEMBERS, MEMBERS, list_member_nodes
 from .network import get_node_id
-from .record import BalanceRead, BatchRead, Page, StatusRead, TradeRead
+from .record import BalanceRead, BatchRead, Page, ProjectionRead, StatusRead, TradeRead
 from .recorder import RETRY_INTERVAL_SECONDS, Recorder, map_concurrently
+
+# The command line's default. Reads of history have a low priority, so a busy host delays them.
+HISTORY_TIMEOUT_MS = 10_000
 
 
 def get_cursor(pages: list[Page]) -> int:
@@ -62,6 +66,25 @@ def read_books(recorder: Recorder, generator: random.Random) -> None:
         record.balance_reads.append(BalanceRead(bic, record.get_time(), balances))
 
 
+def read_projection(recorder: Recorder, generator: random.Random) -> None:
+    """Read from any node of a market member, after the latest answer to either of them."""
+    record, bic = recorder.record, generator.choice(MARKET_MEMBERS)
+    time.sleep(0.3)
+    recorder.online_event.wait()
+    acknowledgements = [
+        (item.end, item.results[-1].trade_id)
+        for item in record.submissions[-200:]
+        if item.member in MARKET_MEMBERS and item.results and item.results[-1].is_acknowledged
+        if record.is_durable(item.end)
+    ]
+    _, trade_id = max(acknowledgements, default=(0.0, ""))
+    client = recorder.get_node_client(generator.choice(list_member_nodes(bic)))
+    with suppress(KairnError):
+        start, projection = record.get_time(), client.get_projection()
+        read = ProjectionRead(bic, trade_id, start, record.get_time(), projection)
+        record.projection_reads.append(read)
+
+
 def read_foreign_trade(recorder: Recorder, generator: random.Random) -> None:
     time.sleep(0.3)
     if submissions := [item for item in recorder.record.submissions[-30:] if item.results]:
@@ -74,10 +97,10 @@ def read_foreign_trade(recorder: Recorder, generator: random.Random) -> None:
             recorder.record.add_observation("Privacy", f"a look-up by {bic}", details, None)
 
 
-def read_batch(recorder: Recorder, replica: int, batch_id: int) -> bool:
+def read_batch(recorder: Recorder, replica: int, batch_id: int, timeout_ms: int = 3000) -> bool:
     """Return whether the replica has the batch's certificate."""
     result = recorder.network.try_command(
-        "batch", batch_id, f"--replica={replica}", "--as=auditor", "--timeout-ms=3000"
+        "batch", batch_id, f"--replica={replica}", "--as=auditor", f"--timeout-ms={timeout_ms}"
     )
     batch = json.loads(result.stdout) if result.returncode == 0 else {}
     if not batch.get("positions_digest"):
@@ -149,12 +172,14 @@ def read_final_books(recorder: Recorder, bic: str) -> None:
     record.final_events[bic] = recorder.retry_call(f"the events of {node}", read_all_events)
     record.final_balances[bic] = recorder.retry_call(f"the balances of {node}", client.get_balances)
     network.wait_for_check(check_cursor)
-    statement = network.try_command("statement", recorder.trade_date, f"--as={bic}")
-    statement_path = network.get_path(node, "statement.json")
-    statement_path.write_text(statement.stdout)
-    result = network.try_command("verify", statement_path)
-    subject = f"the exit code of `kairn verify` for {bic} ({statement.stderr}{result.stderr})"
-    record.add_observation("Audit", subject, result.returncode, 0)
+    for day_count in range(2):
+        statement_date = recorder.trade_date + timedelta(day_count)
+        statement = network.try_command("statement", statement_date, f"--as={bic}")
+        statement_path = network.get_path(node, "statement.json")
+        statement_path.write_text(statement.stdout)
+        result = network.try_command("verify", statement_path)
+        subject = f"the exit code of `kairn verify` for {bic} ({statement.stderr}{result.stderr})"
+        record.add_observation("Audit", subject, result.returncode, 0)
 
 
 def read_final_supply(recorder: Recorder) -> None:
@@ -178,7 +203,7 @@ def read_final_history(recorder: Recorder) -> None:
 
     def read_batches(node: str) -> None:
         for batch_id in range(1, audit["batch_count"] + 1):
-            is_present = read_batch(recorder, get_node_id(node), batch_id)
+            is_present = read_batch(recorder, get_node_id(node), batch_id, HISTORY_TIMEOUT_MS)
             record.add_observation("History", f"batch {batch_id} on {node}", is_present, True)
         if (directory := network.get_path(node, "data")).exists():
             network.wait_for_check(partial(audit_directory, directory))

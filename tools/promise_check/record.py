@@ -3,9 +3,11 @@
 import math
 import time
 from dataclasses import dataclass, field
+from datetime import date
 from typing import Literal
 
-from kairn import Balances, Event, Trade, TradeDetails, TradeResult
+from kairn import Balances, Event, Trade, TradeDetails, TradeResult, TradeWithOptions
+from kairn.models import Projection
 
 CURRENCY = "EUR"
 BATCH_INTERVAL_MS = 1000
@@ -13,7 +15,13 @@ BATCH_INTERVAL_MS = 1000
 # "refused" is an error of the node, which says nothing about the ledger.
 Outcome = Literal["applied", "rejected", "refused", "unknown"]
 IntervalKind = Literal[
-    "data_loss", "no_majority", "isolation", "wrong_majority_clock", "suspension", "abandoned_disk"
+    "data_loss",
+    "no_majority",
+    "isolation",
+    "wrong_majority_clock",
+    "suspension",
+    "abandoned_disk",
+    "default",
 ]
 
 
@@ -37,14 +45,15 @@ class Command:
     key: str
     # An asset or a trade id.
     subject: str = ""
-    # No two keys have the same non-zero amount, so an event identifies its command.
+    # No two keys have the same non-zero amount, so an event identifies its command. For a split,
+    # it is the first child's quantity.
     amount: int = 0
     target: Literal["active", "superseded", "minority"] = "active"
     start: float = 0.0
     end: float = math.inf
     outcome: Outcome = "unknown"
-    # The revoked amount, whether a cancellation is complete, the number of new deposits, or the
-    # last settled batch after a stop of funding.
+    # The revoked amount, whether a cancellation is complete, the number of new deposits, the first
+    # child's number, or the last settled batch after a stop of funding.
     value: int | None = None
     error: str = ""
 
@@ -72,6 +81,16 @@ class TradeRead:
     start: float
     end: float
     details: TradeDetails | None
+
+
+@dataclass
+class ProjectionRead:
+    member: str
+    # A trade that was acknowledged before the read, or "".
+    acknowledged_id: str
+    start: float
+    end: float
+    projection: Projection
 
 
 @dataclass
@@ -109,6 +128,16 @@ class Interval:
     start: float
     end: float = math.inf
     replicas: list[int] = field(default_factory=list)
+    member: str = ""
+
+
+@dataclass
+class DayEnd:
+    """The operator's calendar."""
+
+    next_date: date
+    cutoff_time: float
+    opening_time: float
 
 
 @dataclass
@@ -151,10 +180,12 @@ class Record:
     final_balances: dict[str, Balances] = field(default_factory=dict)
     balance_reads: list[BalanceRead] = field(default_factory=list)
     trade_reads: list[TradeRead] = field(default_factory=list)
+    projection_reads: list[ProjectionRead] = field(default_factory=list)
     status_reads: list[StatusRead] = field(default_factory=list)
     batch_reads: list[BatchRead] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
     suspensions: list[Suspension] = field(default_factory=list)
+    day_end: DayEnd | None = None
     observations: list[Observation] = field(default_factory=list)
     # For the start and each recovery: a time at which the standing cap on cash was 0, and the last
     # batch that had drawn on it.
@@ -188,6 +219,10 @@ class Record:
     def add_observation(self, promise: str, subject: str, actual: object, expected: object) -> None:
         subject = f"{subject} at {self.get_time():.1f} s"
         self.observations.append(Observation(promise, subject, actual, expected))
+
+
+def is_held_row(trade: Trade) -> bool:
+    return isinstance(trade, TradeWithOptions) and trade.hold
 
 
 def is_date_rejection(result: TradeResult) -> bool:

@@ -246,6 +246,11 @@ class Recorder:
                 client.release_trade(subject, self.trade_date, idempotency_key=key)
             case "cancel":
                 return client.cancel_trade(subject, self.trade_date, idempotency_key=key)
+            case "split":
+                children = client.split_trade(
+                    subject, self.trade_date, command.amount, idempotency_key=key
+                )
+                return children[0].trade_number
             case "resume_funding":
                 client.set_funding_enabled(True)
             case "stop_funding":

@@ -1,9 +1,10 @@
 """Faults of the replicas that may lose nothing."""
 
 import random
+import re
 import time
 
-from local_network import check_equal
+from local_network import CheckError, check_equal
 
 from .founding import BROKER
 from .injector import Fault, Injector, list_links_between
@@ -11,7 +12,7 @@ from .network import get_node_id
 from .readers import read_statuses
 from .record import CURRENCY, is_date_rejection
 from .recorder import map_concurrently
-from .replica_changes import replace_replica
+from .replica_changes import SETTLEMENT_TIMEOUT_SECONDS, replace_replica
 
 
 def crash_leader_and_pause_follower(injector: Injector) -> None:
@@ -120,6 +121,36 @@ def overlap_replica_faults(injector: Injector) -> None:
     network.wait_for_all_replicas()
 
 
+def restart_survivors_of_lost_site(injector: Injector) -> None:
+    """The leader's site is lost. All three survivors then restart at once, one on an empty disk."""
+    network = injector.network
+    replicas = injector.list_replicas()
+    lost_nodes, survivors = replicas[:2], replicas[2:]
+
+    def check_active_set_reduced() -> None:
+        problems = network.get_status().get("problems", [])
+        messages = [it["message"] for it in problems if it["code"] == "active_set_reduced"]
+        # The warning first lists the replicas that have left the set.
+        inactive_ids = [
+            re.findall(r"\d+", message.partition("does not vote")[0]) for message in messages
+        ]
+        expected = [str(node_id) for node_id in sorted(map(get_node_id, lost_nodes))]
+        check_equal(f"the inactive replicas in {messages}", inactive_ids[:1], [expected])
+
+    with network.crash_and_restart(*lost_nodes):
+        network.wait_for_check(check_active_set_reduced)
+        with network.crash_and_restart(*survivors):
+            network.erase_disk(survivors[0])
+        error_message = None
+        try:
+            network.wait_for_replicas(len(survivors), SETTLEMENT_TIMEOUT_SECONDS)
+            network.wait_for_batches(2, SETTLEMENT_TIMEOUT_SECONDS)
+        except CheckError as error:
+            error_message = str(error)
+        injector.record.add_observation("ActiveSet", "the survivors' restart", error_message, None)
+    network.wait_for_all_replicas()
+
+
 def slow_leader_link(injector: Injector) -> None:
     with injector.network.limit_bandwidth(injector.list_replicas()[0], 2):
         time.sleep(4)
@@ -219,6 +250,7 @@ REPLICA_FAULTS: list[Fault] = [
     restart_replicas_in_turn,
     crash_replicas_during_rebuild,
     damage_replica_files,
+    restart_survivors_of_lost_site,
     slow_leader_link,
     overlap_replica_faults,
     replace_replica,

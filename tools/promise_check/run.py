@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from .checker import check_record
 from .control_faults import compute_wrong_result, crash_leaders_at_freeze
 from .delay_faults import delay_reinstatement
 from .founding import (
+    MARKET_MEMBERS,
     MEMBERS,
     create_genesis,
     found_local_network,
@@ -35,6 +36,7 @@ from .founding import (
 )
 from .gateway_faults import GATEWAY_FAULTS, GATEWAY_PROCESS_FAULTS
 from .injector import Fault, Injector
+from .market_workload import list_market_steps
 from .member_faults import (
     MEMBER_FAULTS,
     MEMBER_PROCESS_FAULTS,
@@ -45,6 +47,12 @@ from .member_faults import (
     rotate_member_key,
 )
 from .network import RoutedNetwork
+from .operator_faults import (
+    close_out_default,
+    crash_leaders_at_day_end,
+    open_next_day,
+    use_operator_quorum,
+)
 from .quota_faults import reach_pair_quota
 from .recorder import Recorder, map_concurrently
 from .recovery import (
@@ -62,15 +70,28 @@ from .replica_faults import (
     overlap_replica_faults,
 )
 from .report import Report
+from .takeover_faults import (
+    TAKEOVER_FAULTS,
+    follow_takeovers,
+    lose_active_disk_in_outage,
+    pause_until_takeover,
+)
 from .workload import Workload, end_shortages, list_steps, open_account
 
 # Each sequence has the longest delay before one of its faults, so that all last about equally long.
-FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 3.0), (GATEWAY_FAULTS, 8.0))
+FAULT_SEQUENCES: list[tuple[list[Fault], float]] = [
+    (REPLICA_FAULTS, 1.0),
+    (MEMBER_FAULTS, 3.0),
+    (GATEWAY_FAULTS, 8.0),
+    ([*TAKEOVER_FAULTS, close_out_default], 5.0),
+]
 # Each starts as soon as the runbook of the one before has ended.
 CONSECUTIVE_FAULTS: list[Fault] = [
     reach_pair_quota,
     replace_replicas_during_pause,
     replace_replica,
+    crash_leaders_at_day_end,
+    lose_active_disk_in_outage,
     restore_backup,
     lose_majority_after_deposing_leader,
     fail_over_to_standbys,
@@ -80,6 +101,7 @@ CONSECUTIVE_FAULTS: list[Fault] = [
     damage_replica_files,
     crash_leaders_at_freeze,
     compute_wrong_result,
+    use_operator_quorum,
 ]
 DATA_LOSSES: list[Fault] = [
     restore_backup,
@@ -93,10 +115,11 @@ FAULTS_AFTER_RECOVERY: list[Fault] = [
     damage_replica_files,
     promote_both_nodes,
     rotate_member_key,
+    pause_until_takeover,
 ]
 FAULTS_BY_NAME = {
     fault.__name__: fault
-    for faults in (REPLICA_FAULTS, MEMBER_FAULTS, GATEWAY_FAULTS, CONSECUTIVE_FAULTS, DATA_LOSSES)
+    for faults in (*(faults for faults, _ in FAULT_SEQUENCES), CONSECUTIVE_FAULTS, DATA_LOSSES)
     for fault in faults
 } | {delay_reinstatement.__name__: delay_reinstatement}
 
@@ -133,7 +156,7 @@ class Run:
         thread.start()
         return thread
 
-    def _start_loops(self, steps: list[Callable[[], None]]) -> Callable[[], None]:
+    def _start_loops(self, steps: Sequence[Callable[[], None]]) -> Callable[[], None]:
         """Repeat each step on its own thread, and return a function that stops them."""
         stop_event = threading.Event()
 
@@ -159,17 +182,18 @@ class Run:
             map_concurrently(recorder.wait_for_node, list_member_nodes(bic))
         map_concurrently(partial(open_account, recorder), MEMBERS)
         samplers = [readers.read_books] * 3 + [readers.read_replicas] * 2
-        samplers.append(readers.read_foreign_trade)
+        samplers += [readers.read_foreign_trade, readers.read_projection]
         stop_samplers = self._start_loops(
             [partial(sampler, recorder, self._fork_generator()) for sampler in samplers]
         )
         stop_readers = self._start_loops(
             [partial(readers.read_events, recorder, bic) for bic in MEMBERS]
+            + [partial(follow_takeovers, recorder, bic) for bic in MARKET_MEMBERS]
         )
         stop_load = self._start_loops(
             [
                 partial(step, Workload(recorder, self.seed, f"T{index}"))
-                for index, step in enumerate(list_steps(self.rate))
+                for index, step in enumerate(list_steps(self.rate) + list_market_steps(self.rate))
             ]
         )
         deadline = time.monotonic() + self.duration_seconds
@@ -178,6 +202,7 @@ class Run:
         self._inject_faults_until(deadline)
         recorder.print_step("ending the load and the shortages")
         stop_load()
+        open_next_day(Injector(recorder, self._fork_generator()))
         end_shortages(recorder)
         recorder.network.wait_for_batches(2)
         map_concurrently(partial(readers.wait_for_settlement, recorder), MEMBERS)
@@ -238,12 +263,18 @@ class Run:
 class RecoveryRun(Run):
     """Alternates a loss of data with another fault, to repeat the races of a recovery."""
 
-    untested_promises = ("Quotas", "ReplicaChanges")
+    untested_promises = ("Quotas", "ReplicaChanges", "ActiveSet", "Quorum")
 
     def _inject_faults_until(self, deadline: float) -> None:
         injector = Injector(self.recorder, self._fork_generator())
         # Some promises are checked only during these.
-        self._inject_faults(injector, [default_dealer, isolate_minority, crash_every_node], 0)
+        faults: list[Fault] = [
+            default_dealer,
+            close_out_default,
+            isolate_minority,
+            crash_every_node,
+        ]
+        self._inject_faults(injector, [*faults, lose_active_disk_in_outage], 0)
         while time.monotonic() < deadline:
             faults = list(map(injector.generator.choice, (DATA_LOSSES, FAULTS_AFTER_RECOVERY)))
             self._inject_faults(injector, faults, 0)
@@ -258,9 +289,13 @@ class SelectiveRun(Run):
 
     def _inject_faults_until(self, deadline: float) -> None:
         injector = Injector(self.recorder, self._fork_generator())
-        self._inject_faults(injector, self._faults, 0)
+        faults = [fault for fault in self._faults if fault is not use_operator_quorum]
+        self._inject_faults(injector, faults, 0)
         while time.monotonic() < deadline:
-            self._inject_faults(injector, self._faults, 0)
+            self._inject_faults(injector, faults, 0)
+        if use_operator_quorum in self._faults:
+            open_next_day(injector)
+            self._inject_faults(injector, [use_operator_quorum], 0)
 
     def list_untested_promises(self, report: Report) -> tuple[str, ...]:
         return tuple(name for name, check_count in report.check_counts.items() if not check_count)
@@ -269,7 +304,15 @@ class SelectiveRun(Run):
 class RemoteRun(Run):
     """Runs only the members and the gateways. Others run the replicas, and inject their faults."""
 
-    untested_promises = ("MinorityRefusal", "Outbox", "Quotas", "ReplicaChanges")
+    untested_promises = (
+        "MinorityRefusal",
+        "Outbox",
+        "Quotas",
+        "ReplicaChanges",
+        "ActiveSet",
+        "Quorum",
+        "Takeover",
+    )
 
     def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
         super().__init__(recorder, arguments)
@@ -284,8 +327,10 @@ class RemoteRun(Run):
             shuffled_faults = itertools.cycle(injector.generator.sample(faults, len(faults)))
             return lambda: self._inject_faults(injector, [next(shuffled_faults)], max_delay)
 
-        # Only this fault checks a suspension, and a short run might not reach it.
-        self._inject_faults(Injector(self.recorder, self._fork_generator()), [default_dealer], 0)
+        # Only these faults check a suspension, and a short run might not reach them.
+        self._inject_faults(
+            Injector(self.recorder, self._fork_generator()), [default_dealer, close_out_default], 0
+        )
         steps = [build_step(MEMBER_PROCESS_FAULTS, 5.0), build_step(GATEWAY_PROCESS_FAULTS, 8.0)]
         stop_faults = self._start_loops(steps)
         time.sleep(max(0.0, deadline - time.monotonic()))

@@ -42,6 +42,12 @@ TRADE_DATE = date(2027, 1, 8)
 TERMS = {"trade_date": TRADE_DATE, "buyer": "A", "seller": "B", "isin": "X", "quantity": 1}
 # By trade number. All are accepted in batch 1, which settles only the first.
 TRADE_IDS = ("SETTLED", "HELD", "CANCELLED", "SHORT")
+OBSERVED_PROMISES = [
+    *("History", "Restore", "Outbox", "Quotas", "ReplicaChanges"),
+    *("Defaults", "Quorum", "Takeover", "ActiveSet"),
+]
+# test_business_day_checks.py has a record for their rules.
+BUSINESS_DAY_PROMISES = ["Dates", "Calendar", "Kinds", "Successors", "Splits", "Projection"]
 
 
 def build_pages(bic):
@@ -141,8 +147,7 @@ def build_record():
         ],
         suspensions=[Suspension("A", range(3, 4))],
         observations=[
-            Observation(name, "", True, True)
-            for name in ("History", "Restore", "Outbox", "Quotas", "ReplicaChanges")
+            Observation(name, "", True, True) for name in OBSERVED_PROMISES + BUSINESS_DAY_PROMISES
         ],
         supplies={"EUR": 93, "X": 9},
         movements=[("A", "EUR", 100), ("A", "EUR", -7), ("B", "X", 9)],
@@ -209,6 +214,11 @@ def reject_every_submission(record):
     record.intervals.append(Interval("suspension", 1, 4))
 
 
+def reverse_trade_numbers(record):
+    results = record.submissions[0].results
+    results[0] = msgspec.structs.replace(results[0], trade_number=2)
+
+
 def add_revocation(record, amount):
     """After batch 2, the undrawn cap is 1."""
     revocation = Command("A", "revoke", "revocation", "EUR", start=22, end=23, value=amount)
@@ -228,6 +238,7 @@ CORRUPTIONS = {
         "hold", subject="LOST", outcome="rejected", error="is not an unsettled trade of the signer"
     ),
     "no trade that was only rejected": reject_every_submission,
+    "ascending numbers": reverse_trade_numbers,
     "no new trade": change_accepted_trade(batch_id=3),
     "no settled trade": change_item("suspensions", 0, batch_ids=range(2, 4)),
     "the sum of the balances": lambda record: record.supplies.update(X=10),

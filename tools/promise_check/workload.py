@@ -16,17 +16,21 @@ from .founding import (
     DEALER,
     FUNDED_ISINS,
     LOW_BALANCE_MEMBER,
+    MARKET_MEMBERS,
+    MARKET_SELLER,
     MATCHING_MEMBER,
     MEMBERS,
+    ORDINARY_MEMBERS,
+    SCARCE_ISIN,
     STANDING_CAP_MEMBER,
     STOPPING_MEMBER,
     UNFUNDED_ISIN,
 )
-from .record import CURRENCY
+from .record import CURRENCY, is_held_row
 from .recorder import Recorder
 
 AMPLE_AMOUNT = 10**13
-MEMBER_SHARES = dict(zip(MEMBERS, (0.42, 0.3, 0.12, 0.04, 0.04, 0.04, 0.04), strict=True))
+MEMBER_SHARES = dict(zip(ORDINARY_MEMBERS, (0.42, 0.3, 0.12, 0.04, 0.04, 0.04, 0.04), strict=True))
 ISIN_WEIGHTS = [1 / (index + 1) for index in range(len(FUNDED_ISINS))]
 # These buy more than they sell, so that their limits bind.
 NET_BUYERS = (DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER, LOW_BALANCE_MEMBER)
@@ -34,7 +38,8 @@ REQUEST_INTERVAL_SECONDS = 0.2
 
 
 def list_counterparties(bic: str) -> list[str]:
-    return [other for other in MEMBERS if other not in (bic, MEMBERS[bic].unrelated_member)]
+    members = MARKET_MEMBERS if bic in MARKET_MEMBERS else ORDINARY_MEMBERS
+    return [other for other in members if other not in (bic, MEMBERS[bic].unrelated_member)]
 
 
 def grant_permissions(recorder: Recorder, bic: str) -> None:
@@ -59,6 +64,7 @@ def open_account(recorder: Recorder, bic: str) -> None:
 def end_shortages(recorder: Recorder) -> None:
     for asset in (CURRENCY, *FUNDED_ISINS, UNFUNDED_ISIN):
         recorder.send_command(LOW_BALANCE_MEMBER, "deposit", asset, AMPLE_AMOUNT)
+    recorder.send_command(MARKET_SELLER, "deposit", SCARCE_ISIN, AMPLE_AMOUNT)
     for bic in NET_BUYERS:
         recorder.send_command(bic, "authorise", CURRENCY, AMPLE_AMOUNT)
 
@@ -99,7 +105,7 @@ class Workload:
         counterparties = self.generator.choices(others, weights, k=trade_count)
         trades = [self.build_trade(bic, counterparty) for counterparty in counterparties]
         self.recorder.submit_trades(bic, trades)
-        for party in sorted({MATCHING_MEMBER, self.generator.choice(list(MEMBERS))}):
+        for party in sorted({MATCHING_MEMBER, self.generator.choice(list(ORDINARY_MEMBERS))}):
             if duplicates := [trade for trade in trades if party in (trade.buyer, trade.seller)]:
                 self.recorder.submit_trades(party, duplicates)
         time.sleep(max(0.0, deadline - time.monotonic()))
@@ -138,7 +144,7 @@ class Workload:
         self.sleep_randomly(1.0)
 
     def move_cash(self, action: str) -> None:
-        bic = self.generator.choice([*MEMBERS, *[LOW_BALANCE_MEMBER] * 3])
+        bic = self.generator.choice([*ORDINARY_MEMBERS, *[LOW_BALANCE_MEMBER] * 3])
         self.recorder.send_command(bic, action, CURRENCY, 100_000 * self.generator.randint(1, 3))
         self.sleep_randomly(0.4)
 
@@ -162,13 +168,15 @@ class Workload:
             self.recorder.complete_command(command)
         if record.submissions:
             submission = self.generator.choice(record.submissions)
-            if submission.results and all(result.is_acknowledged for result in submission.results):
+            is_acknowledged = all(result.is_acknowledged for result in submission.results or ())
+            # The repeat of a held row would hold its trade again.
+            if submission.results and is_acknowledged and not is_held_row(submission.trades[0]):
                 self.recorder.submit_trades(submission.member, submission.trades[:200])
 
 
 def list_steps(rate: int) -> list[Callable[[Workload], None]]:
     return [
-        *(partial(Workload.send_trades, bic=bic, rate=rate) for bic in MEMBERS),
+        *(partial(Workload.send_trades, bic=bic, rate=rate) for bic in ORDINARY_MEMBERS),
         *(partial(Workload.block_trade, uses_conflict=flag) for flag in (False, True) * 4),
         *(partial(Workload.move_cash, action=name) for name in ("deposit", "withdraw") * 2),
         *[Workload.delay_match] * 2,
