@@ -34,4 +34,4 @@ The fix of [K4](K4-matched-overload-collapses.md) removed one source of rolled t
 
 **Mitigation.** The limit with a floor is now built, because light members have their own tier and pass it ([overload](../overload.md#the-limit-of-a-batch)). The backlog still grows at the floor's rate.
 
-**Test.** `rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades` covers the mitigation. It replaces a test of the strict bound, which was expected to fail.
+**Test.** `rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades` covers the mitigation. `backlog_stays_within_twice_max_unsettled_trades` is expected to fail. Both count trades, and not bytes.

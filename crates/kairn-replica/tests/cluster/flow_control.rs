@@ -285,8 +285,8 @@ async fn matches_keep_up_above_the_quota_for_repeated_trades() {
     assert!(unmatched_count <= 20, "{unmatched_count} of 160 groups are unmatched");
 }
 
-#[tokio::test(start_paused = true)]
-async fn rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades() {
+/// Returns a network that has memory for 20 groups, in which no trade of member 0 can settle.
+async fn start_network_with_small_memory() -> Fixture {
     let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
     let replicas = [1, 2, 3].map(ReplicaId);
     for replica in replicas {
@@ -295,6 +295,24 @@ async fn rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trade
     install_settlement_delay(&mut fixture, &replicas).await;
     limit_batch_to_groups(&fixture, 10).await;
     revoke_standing_cap(&fixture).await;
+    fixture
+}
+
+/// A batch's limit has a floor, so the backlog grows in every batch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K9")]
+async fn backlog_stays_within_twice_max_unsettled_trades() {
+    let fixture = start_network_with_small_memory().await;
+    let flood = submit_flood(fixture.members[0].clone(), 80);
+    let _ = tokio::time::timeout(Duration::from_secs(20), flood).await;
+    let status = fixture.operator.get_status().await.unwrap();
+    let unsettled_count = status.accepted_trade_count - status.settled_trade_count;
+    assert!(unsettled_count <= 40 * GROUP_TRADES, "known issue K9: {unsettled_count} trades");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolled_trades_lower_the_limit_of_a_batch_and_a_light_member_still_trades() {
+    let fixture = start_network_with_small_memory().await;
     let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };
     fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
     let first_batch = fixture.operator.get_status().await.unwrap().pipeline.collecting_batch();
