@@ -46,12 +46,15 @@ def delay_request(
         recorder.print_step(f"the delayed request of {bic} got {proxy.deliver_request()}")
 
 
-def submit_recorded_trades(record: Record, trades: list[Trade], client: MemberClient) -> None:
+def submit_recorded_trades(
+    record: Record, trades: list[Trade], client: MemberClient
+) -> list[TradeResult]:
     """`client` must be the broker's."""
     submission = Submission(BROKER, trades, record.get_time())
     record.submissions.append(submission)
     results = client.submit_trades(trades)
     submission.end, submission.results = record.get_time(), results
+    return results
 
 
 def delay_funding_resume(injector: Injector) -> None:
@@ -86,7 +89,12 @@ def delay_held_row(injector: Injector) -> None:
     recorder, record = injector.recorder, injector.record
     trade = injector.create_workload("held").build_trade(BROKER, MATCHING_MEMBER)
     rows: list[Trade] = [TradeWithOptions(**asdict(trade), hold=True)]
-    with delay_request(injector, BROKER, partial(submit_recorded_trades, record, rows)):
+
+    def submit_row(client: MemberClient) -> None:
+        (result,) = submit_recorded_trades(record, rows, client)
+        check_equal(f"whether {result} is acknowledged", result.is_acknowledged, True)
+
+    with delay_request(injector, BROKER, submit_row):
         recorder.send_command(BROKER, "release", trade.trade_id)
     injector.network.wait_for_batches(2)
     get_trade = partial(recorder.get_client(BROKER).get_trade, trade.trade_id, trade.trade_date)
