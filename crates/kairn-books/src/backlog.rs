@@ -7,7 +7,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use crate::trade_table::is_shortage;
+pub(crate) use crate::trade::is_shortage;
 use crate::{
     PendingTrade, TradeOutcome,
     key_index::KeyIndex,

@@ -9,16 +9,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    Backlog,
-    account::Account,
-    calls::CancelledJoin,
-    explanation::Cover,
-    late_trades::LateTrades,
-    legacy::EarlyRequests,
-    net::NetTotals,
-    trade_table::{MatchState, TradeTable},
+    Backlog, account::Account, calls::CancelledJoin, explanation::Cover, late_trades::LateTrades,
+    legacy::EarlyRequests, net::NetTotals, trade_table::TradeTable,
 };
-use crate::signers::SignerHistory;
+use crate::{signers::SignerHistory, trade::MatchState};
 
 /// The verified part of the books.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::{
     AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FinishedRequest, Movement,
     Observer,
     account::CommandOrigin,
-    trade_table::{MatchState, NewTrade},
+    trade::{MatchState, NewTrade},
 };
 
 impl Books {

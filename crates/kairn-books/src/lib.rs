@@ -38,6 +38,8 @@ mod rows;
 mod settlement;
 mod signers;
 mod splits;
+mod trade;
+mod trade_rows;
 mod trade_table;
 mod verification;
 mod views;
@@ -77,7 +79,6 @@ pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use signers::SignerHistory;
-pub use trade_table::{BookedTrade, ChildLink, PendingTrade, Rows};
 pub use verification::sum_transfers;
 pub use waiting::WaitingNet;
 
@@ -88,6 +89,10 @@ use self::{
     legacy::CarriedRecorder,
     net::Net,
     trade_table::TradeTable,
+};
+pub use self::{
+    trade::{BookedTrade, ChildLink, PendingTrade},
+    trade_rows::Rows,
 };
 
 /// The member's events from one freeze to the next.
@@ -178,7 +183,7 @@ pub struct StatementRecord {
     pub movements: Vec<Movement>,
     /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
-    pub trades: Option<Arc<trade_table::Rows>>,
+    pub trades: Option<Arc<trade_rows::Rows>>,
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
     pub detail: StatementDetail,
 }

@@ -2,10 +2,8 @@
 
 use kairn_protocol::{AgreementMode, Instruction, LogIndex, MemberId, RequestVersion, TradeNumber};
 
-use super::{
-    AccountChange, BookedTrade, Books, BooksError, PendingTrade,
-    trade_table::{MatchState, TradeTable},
-};
+use super::{AccountChange, BookedTrade, Books, BooksError, PendingTrade, trade_table::TradeTable};
+use crate::trade::MatchState;
 
 fn add_own_record(table: &mut TradeTable, index: usize, version: RequestVersion) -> MatchState {
     if !table.get_match_state(index).has_own_record() {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{BatchId, CertifiedStatement, FundingCall, RollReason, Statement};
 
-use crate::{BookedTrade, trade_table::Rows};
+use crate::{BookedTrade, trade_rows::Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TradeOutcome {

@@ -2,7 +2,7 @@
 
 use kairn_protocol::{MemberId, RollReason};
 
-use crate::{TradeInstructions, account::Account, trade_table::TradeState};
+use crate::{TradeInstructions, account::Account, trade::TradeState};
 
 impl Account {
     /// Returns the first cause that parks a trade of `member`, in the order of the ledger. It omits those that

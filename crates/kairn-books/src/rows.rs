@@ -7,7 +7,7 @@ use kairn_protocol::{
 
 use crate::{
     BookedTrade, Books, BooksError,
-    trade_table::{MatchState, NewTrade},
+    trade::{MatchState, NewTrade},
 };
 
 impl Books {

@@ -9,7 +9,7 @@ use kairn_protocol::{
 
 use crate::{
     AccountChange, BookedTrade, Books, BooksError, PendingTrade,
-    trade_table::{ChildLink, NewTrade, RootTerms},
+    trade::{ChildLink, NewTrade, RootTerms},
 };
 
 impl Books {

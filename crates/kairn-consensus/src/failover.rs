@@ -174,7 +174,10 @@ pub(crate) fn is_lagging(node: &Node, replica: ReplicaId) -> bool {
 
 /// Hands over when the followers repeatedly commit entries long before this leader has synced them.
 /// If every disk is slow, the commit waits too, and the leader stays.
-pub(crate) async fn hand_over_if_disk_is_slow(node: &Node, raft: &Raft) -> Result<(), FatalError> {
+pub(crate) async fn transfer_leadership_if_disk_is_slow(
+    node: &Node,
+    raft: &Raft,
+) -> Result<(), FatalError> {
     let mut slow_sample_count = 0;
     loop {
         let committed_index = get_committed_index(&read_metrics(raft)?);

@@ -18,7 +18,7 @@ use crate::{error::FatalError, lifecycle::Lifecycle, log::LogStore};
 /// Carries the vector of a call and of its response. A refusal has it as its details.
 const HEADER_NAME: &str = "kairn-generations-bin";
 
-/// An encoded [`GenerationVector`]. It is empty if the sender runs release 0.5.0.
+/// An encoded [`GenerationVector`]. An empty one claims no generation, as for a caller that is not verified yet.
 #[derive(Clone, Default)]
 pub(crate) struct EncodedVector(pub Bytes);
 
@@ -86,7 +86,7 @@ impl Fence {
         self.state.lock().0.accept_floors(generation)
     }
 
-    /// Returns what `vector`, of a call from `sender`, says of that process. Release 0.5.0 says nothing.
+    /// Returns what `vector`, of a call from `sender`, says of that process.
     pub fn read_claim(&self, sender: ReplicaId, vector: &EncodedVector) -> Option<Claim> {
         let vector: GenerationVector = decode(&vector.0).ok()?;
         let (generation, epoch) = (*vector.get(&sender)?, compute_epoch(self.log.get_vote().term));

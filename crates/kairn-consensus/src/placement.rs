@@ -23,7 +23,10 @@ const CONFIRMATION_TIME: Duration = Duration::from_secs(20);
 /// The same just after the leader's own start, so that a new network moves before its first batch.
 const FIRST_CONFIRMATION_TIME: Duration = Duration::from_millis(1500);
 
-pub(crate) async fn hand_over_if_distant(node: &Node, raft: &Raft) -> Result<(), FatalError> {
+pub(crate) async fn transfer_leadership_if_distant(
+    node: &Node,
+    raft: &Raft,
+) -> Result<(), FatalError> {
     let start = Instant::now();
     // Since when each replica has been a better leader.
     let mut first_times = BTreeMap::<ReplicaId, Instant>::new();

@@ -24,8 +24,7 @@ pub(crate) struct Reports {
     detector: Arc<FailureDetector>,
     status: watch::Receiver<Status>,
     pub own: Mutex<ProgressReport>,
-    /// A follower's report is `None` if it runs release 0.4.0, which sends none.
-    followers: Mutex<BTreeMap<ReplicaId, (Option<ProgressReport>, Instant)>>,
+    followers: Mutex<BTreeMap<ReplicaId, (ProgressReport, Instant)>>,
     /// On a follower, the leader's last [`NetworkProgress::majority`].
     pub majority: Mutex<StageIndexes>,
 }
@@ -52,16 +51,16 @@ impl Reports {
         let followers = self.followers.lock();
         let reports = ids.iter().map(|id| match followers.get(id) {
             _ if *id == self.own_id => own,
-            Some((report, time)) if time.elapsed() < max_age => report.unwrap_or(own),
-            Some((Some(report), _)) => ProgressReport { is_serving: false, ..*report },
-            _ => ProgressReport::default(),
+            Some((report, time)) if time.elapsed() < max_age => *report,
+            Some((report, _)) => ProgressReport { is_serving: false, ..*report },
+            None => ProgressReport::default(),
         });
         reports.collect()
     }
 
     /// Returns the last report of `follower`, however old it is.
     pub fn get_report(&self, follower: ReplicaId) -> Option<ProgressReport> {
-        self.followers.lock().get(&follower)?.0
+        Some(self.followers.lock().get(&follower)?.0)
     }
 
     pub fn attach_to_append(&self, append: Envelope) -> Envelope {
@@ -77,6 +76,7 @@ impl Reports {
     }
 
     pub fn record_reply(&self, follower: ReplicaId, reply: &Envelope) {
-        self.followers.lock().insert(follower, (decode(&reply.progress).ok(), Instant::now()));
+        let report = decode(&reply.progress).unwrap_or_default();
+        self.followers.lock().insert(follower, (report, Instant::now()));
     }
 }

@@ -68,9 +68,7 @@ impl Sample {
         let is_minority = |condition: &dyn Fn(ReplicaId) -> bool| {
             followers.iter().filter(|id| condition(**id)).count() < half_count
         };
-        // Release 0.4.0 sends no report, and does not poll.
-        let has_called =
-            |id| transport.has_called_since(id, self.time) || node.reports.get_report(id).is_none();
+        let has_called = |id| transport.has_called_since(id, self.time);
         let is_stage_stuck = |stage: usize| {
             list_indexes(self.applied)[stage] == list_indexes(last.applied)[stage]
                 && self.ahead_counts[stage] > half_count
@@ -88,7 +86,7 @@ impl Sample {
     }
 }
 
-pub(crate) async fn hand_over_if_stalled(node: &Node) -> Result<(), FatalError> {
+pub(crate) async fn transfer_leadership_if_stalled(node: &Node) -> Result<(), FatalError> {
     let step = MIN_STEP.max(Duration::from_millis(node.config.tuning.election_timeout_ms));
     let get_leader_term = || {
         let Status { role, term, .. } = *node.status.borrow();

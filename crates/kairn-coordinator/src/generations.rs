@@ -133,7 +133,6 @@ impl Generations {
     }
 
     /// Returns whether the message with `vector` is from the newest known process of `sender`.
-    /// Release 0.5.0 sends no vector.
     pub fn is_current(&self, sender: ReplicaId, vector: &GenerationVector) -> bool {
         let later_vector = self.later_vectors.get(&get_epoch(vector)).filter(|_| !self.has_floors);
         let known = later_vector.unwrap_or(&self.vector).get(&sender);

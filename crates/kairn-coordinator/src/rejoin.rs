@@ -84,7 +84,7 @@ pub struct Report {
     /// The newest membership in the log: one set, two if joint, those of [`ActiveSet::to_voter_sets`], or none if
     /// the log is empty.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
-    /// The learners of that membership. They travel beside the encoded report, and 0.5.0 sends none.
+    /// The learners of that membership. They travel beside the encoded report.
     #[serde(skip)]
     pub learners: BTreeSet<ReplicaId>,
     /// The replica started from an empty or corrupt disk and has not rejoined since.
@@ -142,7 +142,7 @@ impl Report {
     ///
     /// Either they are on old disks, or `epoch` is of a rehearsal or of an abandoned restore. No report
     /// tells which. `reports` must have been read after some log had reached `epoch`.
-    fn has_rival_epoch(
+    fn has_divergent_history(
         &self,
         epoch: u64,
         reports: &BTreeMap<ReplicaId, &Report>,
@@ -328,7 +328,7 @@ impl Rejoin {
             let lost_replicas = &self.config.lost_replicas;
             if earlier_reports
                 .chain([report])
-                .any(|it| it.has_rival_epoch(epoch, &reports, lost_replicas))
+                .any(|it| it.has_divergent_history(epoch, &reports, lost_replicas))
             {
                 return Err(Blocker::RivalEpochs(id));
             }

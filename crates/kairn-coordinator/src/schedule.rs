@@ -53,7 +53,7 @@ pub struct Now {
     pub monotonic_ms: u64,
     /// The leader's own Unix time.
     pub own_time_ms: u64,
-    /// `None` while too few voters report their clocks, as release 0.4.0 does not.
+    /// `None` while too few voters report their clocks.
     pub majority_time: Option<MajorityTime>,
 }
 

@@ -57,7 +57,7 @@ fn allocate_buffer(commands: &[BundledCommand]) -> Vec<u8> {
 
 /// Returns the offsets at which each endorsement starts, and at which the last one ends.
 ///
-/// It appends nothing if no command has an endorsement, which is what release 0.4.0 can read.
+/// It appends nothing if no command has an endorsement.
 fn encode_endorsements(commands: &[BundledCommand], buffer: &mut Vec<u8>) -> Vec<usize> {
     if commands.iter().all(|it| it.endorsement.is_none()) {
         return Vec::new();

@@ -10,16 +10,16 @@ use crate::{BundledCommand, Intake, intake::Resend};
 /// or the replica that would answer it skips its entry by installing a snapshot.
 pub const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The way to one leader.
+/// The connection to one leader.
 pub trait BundleSink: Send {
-    /// Returns the least time between two bundles while one is unanswered, or `None` if the way is broken.
+    /// Returns the least time between two bundles while one is unanswered, or `None` if the connection is closed.
     fn send_bundle(
         &mut self,
         commands: Vec<BundledCommand>,
     ) -> impl Future<Output = Option<Duration>> + Send;
 }
 
-/// Sends every waiting command to `sink`, and then each new one, until `sink` breaks.
+/// Sends every waiting command to `sink`, and then each new one, until `sink` is closed.
 ///
 /// `are_replies_current` is false while the source of replies lags. Its commands are then probably in
 /// the log, and copies would add to the lag.

@@ -344,7 +344,7 @@ pub struct BatchTimings {
 pub struct BatchView {
     pub batch_id: BatchId,
     pub positions_digest: Digest,
-    /// Present once the batch has settled. Release 0.5.0 also sends its own, uncertified result.
+    /// Present once the batch has settled.
     pub settlement_digest: Option<Digest>,
     /// Present once the batch has settled.
     pub certificate: Option<Certificate>,

@@ -277,7 +277,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(maintenance::share_verifications(node.clone()));
     if let [first] = network.genesis.replicas[..] {
         supervisor.spawn(peer::report_growth(node.clone(), first.id));
-        supervisor.spawn(peer::exchange_growth_statements(node.clone(), first.id));
+        supervisor.spawn(peer::exchange_growth_attestations(node.clone(), first.id));
     }
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(durability::poll_peer_storage(node.clone()));
@@ -330,7 +330,7 @@ pub(crate) async fn run_replica_with_console(
         biased;
         Some(error) = failures.recv() => Err(error),
         error = node.consensus.wait_for_fatal_error() => Err(error.into()),
-        () = async { shutdown.cancelled().await; leader::hand_over(&node).await } => Ok(()),
+        () = async { shutdown.cancelled().await; leader::transfer_leadership(&node).await } => Ok(()),
         () = server => Ok(()),
     };
     drop(supervisor);

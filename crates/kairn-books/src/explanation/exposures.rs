@@ -10,10 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::BooksSnapshot;
 use crate::{
-    Amounts, CallState,
-    backlog::is_shortage,
-    net::Net,
-    trade_table::{TradeState, TradeTable},
+    Amounts, CallState, backlog::is_shortage, net::Net, trade::TradeState, trade_table::TradeTable,
 };
 
 /// Which trades settle. The member needs cover for both cases.

@@ -14,7 +14,7 @@ use serde::{
 use super::EarlyRequests;
 use crate::{
     Backlog, Checkpoint, SignerHistory, account::Account, checkpoint::CheckpointExtension,
-    trade_table::MatchState,
+    trade::MatchState,
 };
 
 /// Convert it with `into`. The fields have the meanings of those of [`Checkpoint`].

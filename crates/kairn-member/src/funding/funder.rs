@@ -92,7 +92,7 @@ impl Funder {
                 others.map(|other| self.get_cash_cap(other)).fold(paid_cash, u64::saturating_add);
             let decision = match &self.rule {
                 Some(rule) => rule(self.context.member, &state.call),
-                None if self.is_date_doubtful(state) => {
+                None if self.is_clock_skew_exceeded(state) => {
                     self.policy.decide_funding(state.gross_cash, u64::MAX)
                 }
                 None => self.policy.decide_funding(state.gross_cash, committed_cash),
@@ -114,19 +114,19 @@ impl Funder {
         Ok(())
     }
 
-    fn is_date_doubtful(&self, state: &CallState) -> bool {
+    fn is_clock_skew_exceeded(&self, state: &CallState) -> bool {
         let (close_time_ms, own_time_ms) =
             (state.call.close_time_ms, self.context.disk.environment.get_time_ms());
-        let is_doubtful = self.policy.daily_cash_limit.is_some()
+        let is_exceeded = self.policy.daily_cash_limit.is_some()
             && !is_date_confirmed(close_time_ms, own_time_ms);
-        if is_doubtful {
+        if is_exceeded {
             tracing::warn!(
                 close_time_ms,
                 own_time_ms,
                 "authorising no cash: daily_cash_limit needs this clock to confirm the batch's date"
             );
         }
-        is_doubtful
+        is_exceeded
     }
 
     fn get_cash_cap(&self, state: &CallState) -> u64 {

@@ -92,7 +92,7 @@ pub(crate) async fn scrub_snapshots(node: Arc<Node>) -> Result<(), ReplicaError>
             tokio::time::sleep(REBUILD_DELAY).await;
             // A follower needs a snapshot, which another leader can supply.
             if reports.borrow_and_update().has_changed() {
-                leader::hand_over(&node).await;
+                leader::transfer_leadership(&node).await;
             }
         }
         record_outcome(&node.durability.snapshot_error, "verifying the snapshot", None);

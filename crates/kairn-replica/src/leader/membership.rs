@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use kairn_protocol::ReplicaId;
 use tokio::time::sleep;
 
-use super::{hand_over, update_leader_preference};
+use super::{transfer_leadership, update_leader_preference};
 use crate::node::Node;
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -16,7 +16,7 @@ fn list_replicas(node: &Node) -> BTreeSet<ReplicaId> {
 
 /// Returns whether this leader is not in `replicas`, and a voter that is can lead instead. A new
 /// replica does not know a removed leader, and refuses its entries.
-fn must_hand_over(node: &Node, replicas: &BTreeSet<ReplicaId>) -> bool {
+fn must_transfer_leadership(node: &Node, replicas: &BTreeSet<ReplicaId>) -> bool {
     let successors = replicas & &node.consensus.watch_status().borrow().voters;
     let epoch = node.consensus.get_vote_epoch();
     !replicas.contains(&node.id)
@@ -35,13 +35,13 @@ pub(super) async fn reconcile_membership(node: &Node) {
         let Ok(read_index) = node.consensus.get_read_index().await else { continue };
         node.wait_for_admission(read_index).await;
         let replicas = list_replicas(node);
-        if must_hand_over(node, &replicas) {
+        if must_transfer_leadership(node, &replicas) {
             update_leader_preference(node);
-            hand_over(node).await;
+            transfer_leadership(node).await;
             continue;
         }
         let superseded = async {
-            while list_replicas(node) == replicas && !must_hand_over(node, &replicas) {
+            while list_replicas(node) == replicas && !must_transfer_leadership(node, &replicas) {
                 sleep(MEMBERSHIP_POLL_INTERVAL).await;
             }
         };

@@ -78,7 +78,7 @@ async fn lead_term(
         result = schedule_batches(node, &certified, timers) => result,
         () = proposal::propose_commands(node) => Ok(()),
         () = membership::reconcile_membership(node) => Ok(()),
-        () = hand_over_when_lagging(node) => Ok(()),
+        () = transfer_leadership_when_lagging(node) => Ok(()),
         () = date::report_dates(node) => Ok(()),
     }
 }
@@ -99,7 +99,7 @@ async fn begin_history_epoch(node: &Arc<Node>, id: HistoryEpochId) -> Result<(),
 }
 
 /// Passes leadership on, if this replica has it, and waits briefly for the successor.
-pub(crate) async fn hand_over(node: &Node) {
+pub(crate) async fn transfer_leadership(node: &Node) {
     let mut status = node.consensus.watch_status();
     let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, async {
         if node.consensus.transfer_leadership().await.is_ok() {
@@ -134,11 +134,11 @@ pub(crate) fn update_leader_preference(node: &Node) {
 
 /// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
 /// settle nothing until it had caught up.
-async fn hand_over_when_lagging(node: &Node) {
+async fn transfer_leadership_when_lagging(node: &Node) {
     loop {
         if list_lagging_replicas(node).contains(&node.id) {
             tracing::warn!("another replica has applied far more; handing over leadership");
-            hand_over(node).await;
+            transfer_leadership(node).await;
         }
         tokio::time::sleep(LAG_POLL_INTERVAL).await;
     }
@@ -217,7 +217,7 @@ async fn schedule_batches(
                 }
                 Action::StepDown => {
                     tracing::warn!("cannot gather a certificate or confirm the time; handing over");
-                    hand_over(node).await;
+                    transfer_leadership(node).await;
                 }
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Such an image has an old network file too, so the replica refuses its peers and would serve alone.
 //! The peers therefore send it what it can verify: its own signature of the batch that added a signer.
-//! That covers a peer that has no [`super::growth_statement`] yet.
+//! That covers a peer that has no [`super::growth_attestation`] yet.
 
 use std::{sync::Arc, time::Duration};
 

@@ -3,7 +3,7 @@
 mod attestation;
 mod fork;
 mod growth;
-mod growth_statement;
+mod growth_attestation;
 mod server;
 mod table;
 
@@ -19,7 +19,7 @@ pub(crate) use self::{
     attestation::{Attestations, Subject, gather_attestations},
     fork::{check_settled_digest, compare_with_voters},
     growth::{SOLE_VOTER_DELAY, report_growth},
-    growth_statement::exchange_growth_statements,
+    growth_attestation::exchange_growth_attestations,
     server::create_server,
     table::PeerTable,
 };

@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::{
     FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
     growth::handle_growth_report,
-    growth_statement::{handle_growth_statement, sign_growth_statement},
+    growth_attestation::{handle_growth_attestation, sign_growth_attestation},
     proto::{
         Encoded,
         peer_server::{Peer, PeerServer},
@@ -197,12 +197,13 @@ impl Peer for PeerService {
         &self,
         request: Request<Encoded>,
     ) -> Result<Response<Encoded>, Status> {
-        if let Some(statement) = decode(&request.get_ref().postcard).map_err(to_invalid_argument)?
+        if let Some(attestation) =
+            decode(&request.get_ref().postcard).map_err(to_invalid_argument)?
             && !self.0.peers.is_lost(&Caller::from_request(&request)?.0)
         {
-            handle_growth_statement(&self.0, &statement);
+            handle_growth_attestation(&self.0, &attestation);
         }
-        Ok(Response::new(Encoded { postcard: encode(&sign_growth_statement(&self.0)).into() }))
+        Ok(Response::new(Encoded { postcard: encode(&sign_growth_attestation(&self.0)).into() }))
     }
 
     async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {

@@ -42,7 +42,7 @@ pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
     crate::block_on(async {
         let client = args.session.create_client("operator")?;
         let replica = args.replica.map_or(client.clone(), |id| client.with_replica(ReplicaId(id)));
-        let mut view = get_batch(&replica, &args).await?;
+        let view = get_batch(&replica, &args).await?;
         let has_exclusions = view.report.as_ref().is_some_and(|it| !it.exclusions.is_empty());
         let names = DirectoryCache::default();
         let timelines = replica.with_timeout(TIMELINE_TIMEOUT).list_timelines(view.batch_id).await;
@@ -52,7 +52,6 @@ pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
         {
             names.refresh(&client).await?;
         }
-        view.settlement_digest = view.certificate.as_ref().map(|it| it.result.compute_digest());
         let phase = match view.certificate {
             Some(_) => "settled",
             None if replica.get_status().await?.pipeline.last_closed >= view.batch_id => "settling",

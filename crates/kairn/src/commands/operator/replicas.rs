@@ -140,9 +140,6 @@ pub async fn replace_replica(
         if let Some(replica) = removed {
             client.execute_exclusively(&Command::RemoveReplica { replica }).await?;
         }
-        // A leader of release 0.5.0 drops no voter while an added replica has not joined. A forced
-        // removal may need the new replica instead, so the addition follows in any case.
-        let _ = wait_for_removal(client, old).await;
         let result = client.execute_exclusively(&Command::AddReplica(new)).await;
         if let Err(ClientError::Rejected(rejection)) = result {
             bail!(DefiniteFailure(format!(

@@ -87,15 +87,3 @@ fn status_reports_no_outage_while_a_single_replica_waits_for_a_second() {
     assert_eq!(workspace.get_json("status")["is_available"], true);
     workspace.get_text("operator remove-replica 2");
 }
-
-/// A leader of release 0.5.0 drops no voter while an added replica has not joined.
-#[test]
-fn replacement_adds_only_once_the_old_replica_has_left_the_voters() {
-    let workspace = start_replicas(3);
-    let command = format!("operator replace-replica 3 {}", configure_options(&workspace, 4));
-    let mut replacement = workspace.create_command(&command).stdout(Stdio::null()).spawn().unwrap();
-    let status = workspace.wait_until("status", |status| status["replicas"][2]["id"] == 4);
-    let voters = [0, 1].map(|index| status["replicas"][index]["status"]["voters"].clone());
-    assert!(replacement.wait().unwrap().success());
-    assert_eq!(voters, [serde_json::json!([1, 2]), serde_json::json!([1, 2])]);
-}

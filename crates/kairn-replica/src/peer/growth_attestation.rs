@@ -1,4 +1,4 @@
-//! The first replica's signed statement that it is no longer the only voter; see [`super::growth`].
+//! The first replica's signed attestation that it is no longer the only voter; see [`super::growth`].
 //!
 //! Unlike a certificate, it exists during a pause, and a peer has it before it has replayed its log.
 
@@ -19,7 +19,7 @@ const FILE_NAME: &str = "growth";
 const FORMAT: Format = Format { magic: *b"KAIRNGRW", version: 1 };
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct GrowthStatement {
+pub(super) struct GrowthAttestation {
     epoch: HistoryEpochId,
     other_voter: ReplicaId,
     signature: Signature,
@@ -29,9 +29,9 @@ fn compute_digest(node: &Node, epoch: HistoryEpochId, other_voter: ReplicaId) ->
     Digest::hash_value("kairn growth statement", &(node.network_id, epoch, other_voter))
 }
 
-/// Stores the statement of `first` for each history epoch, and returns it to `first` while that does
+/// Stores the attestation of `first` for each history epoch, and returns it to `first` while that does
 /// not answer polls, or answers as the only voter.
-pub(crate) async fn exchange_growth_statements(
+pub(crate) async fn exchange_growth_attestations(
     node: Arc<Node>,
     first: ReplicaId,
 ) -> Result<(), ReplicaError> {
@@ -40,7 +40,7 @@ pub(crate) async fn exchange_growth_statements(
     // A damaged file is replaced.
     let read_file =
         move |node: &Node| read_value(&node.environment, &read_path, FORMAT).ok().flatten();
-    let mut stored: Option<GrowthStatement> = node.run_blocking(read_file).await;
+    let mut stored: Option<GrowthAttestation> = node.run_blocking(read_file).await;
     loop {
         sleep(REPORT_INTERVAL).await;
         let is_current =
@@ -51,23 +51,24 @@ pub(crate) async fn exchange_growth_statements(
         let Ok(mut client) = node.peers.get_client(first, false) else { continue };
         let call = client.report_growth_statement(Encoded { postcard: encode(&stored).into() });
         let Ok(Ok(response)) = timeout(REPORT_TIMEOUT, call).await else { continue };
-        let Ok(Some(statement)) = decode::<Option<GrowthStatement>>(&response.get_ref().postcard)
+        let Ok(Some(attestation)) =
+            decode::<Option<GrowthAttestation>>(&response.get_ref().postcard)
         else {
             continue;
         };
-        if stored.as_ref().is_none_or(|it| it.epoch < statement.epoch) {
-            let (path, value) = (path.clone(), statement.clone());
+        if stored.as_ref().is_none_or(|it| it.epoch < attestation.epoch) {
+            let (path, value) = (path.clone(), attestation.clone());
             let write_file =
                 move |node: &Node| write_value(&node.environment, &path, FORMAT, &value);
             // After an error, such as a full disk, the next round tries again.
-            stored = node.run_blocking(write_file).await.map(|()| statement).ok().or(stored);
+            stored = node.run_blocking(write_file).await.map(|()| attestation).ok().or(stored);
         }
     }
 }
 
-/// Takes a statement from any caller. One that a restore has abandoned has an earlier epoch.
-pub(super) fn handle_growth_statement(node: &Node, statement: &GrowthStatement) {
-    let GrowthStatement { epoch, other_voter, signature } = statement;
+/// Takes a attestation from any caller. One that a restore has abandoned has an earlier epoch.
+pub(super) fn handle_growth_attestation(node: &Node, attestation: &GrowthAttestation) {
+    let GrowthAttestation { epoch, other_voter, signature } = attestation;
     if node.consensus.is_sole_voter()
         && *epoch >= node.consensus.get_vote_epoch()
         && node.key.public_key().verify(&compute_digest(node, *epoch, *other_voter), signature)
@@ -77,12 +78,12 @@ pub(super) fn handle_growth_statement(node: &Node, statement: &GrowthStatement) 
 }
 
 /// Returns `None` unless this replica serves, and has applied a membership with another voter.
-pub(super) fn sign_growth_statement(node: &Node) -> Option<GrowthStatement> {
+pub(super) fn sign_growth_attestation(node: &Node) -> Option<GrowthAttestation> {
     let epoch = node.admission_progress.borrow().history_epoch;
     let other_voter = node.peers.get_voters().into_iter().find(|voter| *voter != node.id)?;
     let is_serving = *node.is_serving.borrow();
     is_serving.then(|| {
         let signature = node.key.sign(&compute_digest(node, epoch, other_voter));
-        GrowthStatement { epoch, other_voter, signature }
+        GrowthAttestation { epoch, other_voter, signature }
     })
 }
