@@ -2,7 +2,8 @@
 """Find the cycles among the `use` declarations of a Rust crate's source files.
 
 Prints the files of each cycle, and exits with 1 if there is any. A `pub use` is not a dependency:
-a name that it exports counts for the file that defines it. Inline test modules are ignored.
+a name that it exports counts for the file that defines it. Inline test modules and
+visibilities are ignored.
 """
 
 import argparse
@@ -64,7 +65,8 @@ class Crate:
         return module
 
     def list_imports(self, module: ModulePath) -> set[ModulePath]:
-        inline_paths = re.findall(r"(?<!use )\bcrate::(\w+(?:::\w+)*)", self.sources[module])
+        pattern = r"(?<!use )(?<!pub\(in )\bcrate::(\w+(?:::\w+)*)"
+        inline_paths = re.findall(pattern, self.sources[module])
         paths = [*self.iterate_uses(module, ""), *(tuple(it.split("::")) for it in inline_paths)]
         return {self.find_defining_module(path) for path in paths} - {module}
 

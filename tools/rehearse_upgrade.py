@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from back_offices import CURRENCY, BackOffices
@@ -26,7 +27,7 @@ from local_network import (
     create_rehearsal_directory,
 )
 
-from kairn import MemberClient, Trade
+from kairn import MemberClient, OutcomeUnknownError, Trade
 
 BUYER, SELLER, THIRD_MEMBER = TRADING_MEMBERS = ("KAAADEFF", "KAABDEFF", "KAACDEFF")
 OWN_RECORD_MEMBER, STOPPED_MEMBER = "KAADDEFF", "KAAEDEFF"
@@ -36,6 +37,10 @@ MEMBERS = (BUYER, OWN_RECORD_MEMBER, STOPPED_MEMBER, SELLER, THIRD_MEMBER)
 FUNDED_ISIN, UNFUNDED_ISIN = "US0378331005", "DE0007164600"
 OPENING_DEPOSIT = 10**12
 BACKLOG_TRADE_COUNT = 2000
+# More than the load and the backlog of BUYER reach with any counterparty.
+PAIR_QUOTA = 8000
+QUEUED_IDS = ["QUEUED-1", "QUEUED-HELD", "QUEUED-2"]
+QUEUE_TIMEOUT_SECONDS = 3
 BATCH_INTERVAL_MS = 500
 LOAD_INTERVAL_SECONDS = 0.1
 TRADES_PER_REQUEST = 10
@@ -55,6 +60,8 @@ class Rehearsal:
         self.load_futures: list[Future[None]] = []
         # Trades of BUYER that must not settle before `unblock_trades`.
         self.blocked_trades: list[Trade] = []
+        # Trades that a quota keeps in the outbox of STOPPED_MEMBER until `accept_queued_trades`.
+        self.queued_trades: list[Trade] = []
 
     def print_step(self, message: str) -> None:
         print(f"{time.monotonic() - self.start_time:5.1f} s: {message}", file=sys.stderr)
@@ -71,6 +78,7 @@ class Rehearsal:
             finally:
                 self.load_stop_event.set()
         self.check_old_state()
+        self.accept_queued_trades()
         self.rebuild_members()
         self.unblock_trades()
         return self.check_results()
@@ -124,7 +132,7 @@ class Rehearsal:
         self.blocked_trades += trades
 
     def create_old_state(self) -> None:
-        self.print_step("creating a backlog, holds, idempotency keys, a statement and a backup")
+        self.print_step("creating a backlog, holds, queued trades, a statement and a backup")
         network, clients, trade_date = self.network, self.clients, self.offices.trade_date
         clients[STOPPED_MEMBER].set_funding_enabled(False)
         backlog_ids = [f"BACKLOG-{index}" for index in range(BACKLOG_TRADE_COUNT)]
@@ -135,12 +143,42 @@ class Rehearsal:
         clients[BUYER].hold_trade("HELD", trade_date)
         clients[BUYER].cancel_trade("CANCELLED", trade_date)
         clients[OWN_RECORD_MEMBER].hold_trade("UNMATCHED-HELD", trade_date)
+        self.queue_trades()
         for bic in MEMBERS:
             self.offices.withdraw_cash(bic, 100, f"old-{bic}")
         network.wait_for_batches(2)
         self.download_statement(BUYER, "old-statement.json")
         network.run_command("backup", "backup")
         self.check_old_state()
+
+    def queue_trades(self) -> None:
+        """Fill the quota of STOPPED_MEMBER with one counterparty, and submit further trades."""
+        network, offices = self.network, self.offices
+        network.run_command("operator", "parameters", f"--max-pending-trades={4 * PAIR_QUOTA}")
+        trade_ids = [*(f"QUOTA-{index}" for index in range(PAIR_QUOTA)), *QUEUED_IDS]
+        trades = [
+            offices.build_trade(trade_id, STOPPED_MEMBER, THIRD_MEMBER, FUNDED_ISIN)
+            for trade_id in trade_ids
+        ]
+        offices.submit_trades(STOPPED_MEMBER, trades[:PAIR_QUOTA])
+        self.queued_trades = trades[PAIR_QUOTA:]
+        config_path = network.get_config_path(f"members/{STOPPED_MEMBER}")
+        client = MemberClient.from_config(config_path, timeout_seconds=QUEUE_TIMEOUT_SECONDS)
+        with client, suppress(OutcomeUnknownError):
+            client.submit_trades(self.queued_trades)
+        self.clients[STOPPED_MEMBER].hold_trade("QUEUED-HELD", offices.trade_date)
+
+    def check_queued_trades(self) -> None:
+        queued_trades = self.clients[STOPPED_MEMBER].list_queued_trades()
+        check_equal(f"the queued trades of {STOPPED_MEMBER}", queued_trades, self.queued_trades)
+
+    def accept_queued_trades(self) -> None:
+        self.print_step("raising the quota, so that the new node sends the old one's queued trades")
+        trades, self.queued_trades = self.queued_trades, []
+        self.network.run_command("operator", "parameters", f"--max-pending-trades={8 * PAIR_QUOTA}")
+        self.network.wait_for_check(self.check_queued_trades)
+        self.network.wait_for_check(lambda: self.offices.check_pending(STOPPED_MEMBER, trades))
+        self.offices.submit_trades(STOPPED_MEMBER, trades)
 
     def download_statement(self, bic: str, file_name: str) -> None:
         document = self.clients[bic].download_statement(self.offices.trade_date)
@@ -176,6 +214,7 @@ class Rehearsal:
                 future.result()
         blocked_trades = list(self.blocked_trades)
         self.network.wait_for_check(lambda: self.offices.check_pending(BUYER, blocked_trades))
+        self.check_queued_trades()
         status = self.clients[STOPPED_MEMBER].get_status()
         check_equal(f"is_funding_enabled of {STOPPED_MEMBER}", status.is_funding_enabled, False)
         for bic in MEMBERS:
@@ -310,13 +349,15 @@ class Rehearsal:
         offices.submit_trades(OWN_RECORD_MEMBER, unmatched)
 
         def check_only_held_pending() -> None:
-            pending_ids = sorted(offices.list_pending_ids(BUYER))
-            check_equal(f"the pending trades of {BUYER}", pending_ids, ["HELD", "UNMATCHED-HELD"])
+            held_ids = {BUYER: {"HELD", "UNMATCHED-HELD"}, STOPPED_MEMBER: {"QUEUED-HELD"}}
+            for bic, expected in held_ids.items():
+                check_equal(f"the pending trades of {bic}", offices.list_pending_ids(bic), expected)
 
         self.network.wait_for_check(check_only_held_pending)
         self.network.wait_for_batches(3)
         check_only_held_pending()
         clients[BUYER].release_trade("HELD", trade_date)
+        clients[STOPPED_MEMBER].release_trade("QUEUED-HELD", trade_date)
         clients[OWN_RECORD_MEMBER].release_trade("UNMATCHED-HELD", trade_date)
 
     def check_results(self) -> dict[str, int]:
