@@ -9,6 +9,7 @@
 mod channel;
 mod config_file;
 mod connections;
+mod handler;
 mod key_file;
 mod key_rotation;
 mod member_keyring;
@@ -25,6 +26,7 @@ mod socket;
 mod tls;
 mod tls_connector;
 
+pub use self::handler::Caller;
 pub use channel::{Channel, Connector};
 pub use config_file::{ConfigError, Validate, load_toml, resolve_path, save_toml};
 pub use connections::{ConnectionTable, Slot, get_descriptor_limit, serve_connections};
@@ -42,7 +44,7 @@ pub use pair_key::{
 };
 pub use priority::Prioritization;
 pub use resolver::resolve_address;
-pub use server::{Caller, Listener, bind_tcp_listener, serve, serve_with_reserve};
+pub use server::{Listener, bind_tcp_listener, serve, serve_with_reserve};
 pub use settlement::*;
 pub use tls_connector::TlsConnector;
 

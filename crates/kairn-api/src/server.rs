@@ -8,12 +8,13 @@ use kairn_protocol::{NetworkId, PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
-use tonic::{Status, body::Body, service::Routes};
-use tower::ServiceExt;
+use tonic::{body::Body, service::Routes};
 
 use crate::{
-    HttpRequest, HttpResponse, MemoryListener,
+    MemoryListener,
     connections::{ConnectionTable, KeyRegistry, Slot, get_descriptor_limit, serve_connections},
+    handler::{Caller, Handler},
+    memory::MemoryNetwork,
     metadata::NetworkMetadata,
     priority::{Prioritization, move_socket},
     tls::{Credentials, extract_public_key},
@@ -31,17 +32,6 @@ pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
-
-/// The authenticated key of the party that made a call. The ledger's directory gives its role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Caller(pub PublicKey);
-
-impl Caller {
-    pub fn from_request<T>(request: &tonic::Request<T>) -> Result<Self, Status> {
-        let caller = request.extensions().get().copied();
-        caller.ok_or_else(|| Status::unauthenticated("the call has no client certificate"))
-    }
-}
 
 /// Listens on `address`, even if connections of a previous process linger there.
 pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -131,24 +121,6 @@ pub async fn serve_with_reserve(
     }
 }
 
-/// What both transports do with a call whose caller they have authenticated.
-#[derive(Clone)]
-pub(crate) struct Handler {
-    metadata: NetworkMetadata,
-    routes: Routes,
-}
-
-impl Handler {
-    pub async fn handle_request(self, caller: Caller, mut request: HttpRequest) -> HttpResponse {
-        if let Err(status) = self.metadata.check_headers(request.headers()) {
-            return status.into_http();
-        }
-        request.extensions_mut().insert(caller);
-        let Ok(response) = self.routes.oneshot(request).await;
-        response
-    }
-}
-
 /// Anyone can open a connection, and a replica stops if it cannot open a file. A quarter of the
 /// process's file descriptors therefore stays free for files, outgoing connections and the console.
 fn compute_max_connections() -> usize {
@@ -216,6 +188,13 @@ async fn serve_calls(
         .serve_connection(TokioIo::new(stream), service)
         .await?;
     Ok(())
+}
+
+impl MemoryNetwork {
+    /// Returns a listener for [`crate::serve`]. Calls are refused while no server runs on it.
+    pub fn listen(&self, address: &str) -> Listener {
+        Listener::Memory(MemoryListener { network: self.clone(), address: address.to_owned() })
+    }
 }
 
 #[cfg(test)]

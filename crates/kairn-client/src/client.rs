@@ -8,15 +8,14 @@ use std::{
 use kairn_api::{Connector, NetworkConfig, TlsConnector};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    LogIndex, NetworkId, Outcome, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand,
-    StreamId,
+    NetworkId, Outcome, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Approver, ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver,
-    execute::Basis, server_set::ServerSet, submit::SubmitterHandle,
+    Approver, ClientError, ServerId, Submission, SubmitDelay, WriteObserver, approval::Basis,
+    server_set::ServerSet, submit::SubmitterHandle,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -213,11 +212,6 @@ impl Client {
     /// Returns why the unanswered commands wait, unless they only wait for their turn.
     pub fn get_submit_delay(&self) -> Option<SubmitDelay> {
         self.shared.submitter.get()?.get_delay()
-    }
-
-    /// Follows `stream` from the first event after the log index `after_index`.
-    pub fn subscribe(&self, stream: StreamId, after_index: LogIndex) -> EventStream {
-        EventStream::new(self.clone(), stream, after_index)
     }
 
     fn get_submitter(&self) -> &SubmitterHandle {

@@ -278,3 +278,10 @@ impl Subscription {
         Ok(EventPage { replica, through_index: page.through_index, frames: page.frames })
     }
 }
+
+impl Client {
+    /// Follows `stream` from the first event after the log index `after_index`.
+    pub fn subscribe(&self, stream: StreamId, after_index: LogIndex) -> EventStream {
+        EventStream::new(self.clone(), stream, after_index)
+    }
+}

@@ -12,13 +12,12 @@ use std::{
 };
 
 use kairn_protocol::{
-    ApprovedCommand, Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt,
-    Rejection, Rules, SignedCommand, limits,
+    Capability, Command, CommandFields, NetworkView, Outcome, Principal, Receipt, Rejection, Rules,
+    SignedCommand, limits,
 };
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, ClientError, Submission, submit::SubmitterHandle};
+use crate::{Client, ClientError, Submission, approval::Basis, submit::SubmitterHandle};
 
 /// Each further attempt follows a collision with another process that holds the same key.
 const MAX_ATTEMPTS: usize = 8;
@@ -27,19 +26,6 @@ const ORDERED_RANGE_LENGTH: u64 = 64;
 /// How long a command that cannot name its history epoch is sent after a check of that epoch. A restore
 /// takes longer.
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Supplies the officers' approvals that the commands of an operator with a quorum need.
-pub trait Approver: Send + Sync {
-    /// The error tells the user what to do next.
-    fn find_approvals(&self, command: &Command) -> Result<ApprovedCommand, String>;
-}
-
-/// The state of the ledger from which a caller derives its commands.
-pub(crate) struct Basis {
-    network: NetworkView,
-    /// The signer's next sequence, until an ordered command takes it.
-    free_sequence: Mutex<Option<u64>>,
-}
 
 fn is_ordered_signer(principal: Principal) -> bool {
     matches!(

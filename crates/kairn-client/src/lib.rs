@@ -25,6 +25,7 @@
 //! The client verifies no certificate and keeps no outbox: those are the member node's jobs.
 
 mod addresses;
+mod approval;
 mod checkpoints;
 mod client;
 mod directory;
@@ -39,11 +40,11 @@ mod submit;
 mod topology;
 mod write_observer;
 
+pub use self::approval::Approver;
 pub use client::Client;
 pub use directory::{Directory, DirectoryCache};
 pub use error::ClientError;
 pub use event_stream::{EventPage, EventStream};
-pub use execute::Approver;
 pub use server::ServerId;
 pub use submit::{Submission, SubmitDelay};
 pub use write_observer::WriteObserver;

@@ -1,6 +1,13 @@
 //! The replicas and gateways that a client knows, and the choice among them.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use kairn_api::{
     Channel, Connector, MemberKeyring, NetworkConfig, create_settlement_client,
@@ -8,16 +15,16 @@ use kairn_api::{
 };
 use kairn_platform::Environment;
 use kairn_protocol::{
-    GatewayView, HistoryEpochId, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey,
+    GatewayView, HistoryEpochId, NetworkId, Parameters, PublicKey, ReplicaId, ReplicaInfo,
+    SecretKey,
 };
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
     ClientError,
     server::{FIRST_BACKOFF, Server, ServerId, draw_delay},
-    topology::TopologyState,
 };
 
 pub(crate) type SettlementClient = settlement_client::SettlementClient<Channel>;
@@ -237,5 +244,23 @@ pub(crate) fn convert_status(server: &Server, status: &Status) -> ClientError {
         Code::PermissionDenied => ClientError::PermissionDenied(status.message().to_owned()),
         Code::InvalidArgument => ClientError::InvalidRequest(status.message().to_owned()),
         _ => ClientError::Unavailable { cause },
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct TopologyState {
+    /// Notified at each sign that the replicas or the gateways have changed.
+    pub refresh_requested: Notify,
+    pub uses_gateways: AtomicBool,
+    pub batch_interval_ms: AtomicU64,
+}
+
+impl TopologyState {
+    pub fn new(parameters: &Parameters) -> Self {
+        Self { batch_interval_ms: parameters.batch_interval_ms.into(), ..Self::default() }
+    }
+
+    pub fn batch_interval_ms(&self) -> u64 {
+        self.batch_interval_ms.load(Relaxed)
     }
 }

@@ -1,18 +1,12 @@
 //! Keeps the lists of replicas and gateways current, so that a client outlives its network file.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use kairn_protocol::{Answer, Parameters, Query};
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
-};
+use kairn_protocol::{Answer, Query};
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use crate::{
@@ -25,24 +19,6 @@ use crate::{
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(29);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub(crate) struct TopologyState {
-    /// Notified at each sign that the replicas or the gateways have changed.
-    pub refresh_requested: Notify,
-    uses_gateways: AtomicBool,
-    batch_interval_ms: AtomicU64,
-}
-
-impl TopologyState {
-    pub fn new(parameters: &Parameters) -> Self {
-        Self { batch_interval_ms: parameters.batch_interval_ms.into(), ..Self::default() }
-    }
-
-    pub fn batch_interval_ms(&self) -> u64 {
-        self.batch_interval_ms.load(Relaxed)
-    }
-}
 
 impl Client {
     /// Makes the client, which must be a member's, send its commands through the directory's gateways

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
-use kairn_coordinator::promotion::RestoredReplicas;
+use kairn_coordinator::rejoin::RestoredReplicas;
 use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_coordinator::{
-    active_set::list_inactive_replicas, promotion::RestoredReplicas, rejoin::Report,
+    active_set::list_inactive_replicas,
+    rejoin::{Report, RestoredReplicas},
 };
 use kairn_protocol::{ReplicaId, decode, encode};
 use tokio::time::{Instant, sleep};

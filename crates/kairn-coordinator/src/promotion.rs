@@ -7,25 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::ReplicaId;
-use serde::{Deserialize, Serialize};
 
-use crate::rejoin::{Ballot, LogId, RejoinConfig, Report, compute_epoch};
-
-/// The ledger's replicas as of the entry `log_id`, at which a backup or a surviving log ends. Raft's membership may
-/// still lack a new replica there, or have a removed one.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RestoredReplicas {
-    pub log_id: LogId,
-    pub ids: BTreeSet<ReplicaId>,
-}
-
-impl RestoredReplicas {
-    /// Returns the ids if `restored` is of a log that ends at `last_log_id`, and otherwise none.
-    pub fn find_ids(restored: Option<&Self>, last_log_id: Option<LogId>) -> BTreeSet<ReplicaId> {
-        let restored = restored.filter(|it| Some(it.log_id) == last_log_id);
-        restored.map(|it| it.ids.clone()).unwrap_or_default()
-    }
-}
+use crate::rejoin::{Ballot, RejoinConfig, Report, RestoredReplicas, compute_epoch};
 
 /// The next step of a replica that has accepted the loss, and whose log reaches its floor.
 #[derive(Clone, Debug, PartialEq, Eq)]

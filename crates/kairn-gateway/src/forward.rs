@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::{BundledCommand, Intake, intake::Resend};
-
-/// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows,
-/// or the replica that would answer it skips its entry by installing a snapshot.
-pub const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::{
+    BundledCommand, Intake,
+    intake::{RESEND_TIMEOUT, Resend},
+};
 
 /// The connection to one leader.
 pub trait BundleSink: Send {

@@ -18,10 +18,10 @@ mod standalone;
 mod submit;
 
 pub use bundle::{BundledCommand, Endorsement, decode_bundle, decode_entry};
-pub use forward::{BundleSink, RESEND_TIMEOUT, forward_commands};
+pub use forward::{BundleSink, forward_commands};
 pub use intake::{
-    Intake, IntakeConditions, OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, Reply,
-    ReplySummary, RowCounts, WaiterKey,
+    Intake, IntakeConditions, OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, RESEND_TIMEOUT,
+    Reply, ReplySummary, RowCounts, WaiterKey,
 };
 pub use reply_metrics::ReplyMetrics;
 #[cfg(feature = "misbehavior")]

@@ -21,9 +21,7 @@ use std::path::PathBuf;
 use kairn_protocol::{BatchId, Digest, TradeDate};
 use kairn_storage::StorageError;
 
-pub(crate) use self::{
-    backfill::Backfill, other_dates::LinkedFile, statements::StatementCache, writer::ArchiveWriter,
-};
+pub(crate) use self::{backfill::Backfill, other_dates::LinkedFile, writer::ArchiveWriter};
 use crate::{
     MemberError,
     books::{Checkpoint, CheckpointFormat2, DayOpening},

@@ -11,7 +11,10 @@ use kairn_storage::{Format, read_value, write_value};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{MemberError, archive::StatementCache};
+use crate::{MemberError, books::StatementRecord};
+
+/// The statements of the file that was read last, so that reading a date reads each file once.
+pub(crate) type StatementCache = parking_lot::Mutex<Vec<StatementRecord>>;
 
 /// A file that holds one value, with its path relative to the data directory.
 pub struct ValueFile {

@@ -1,13 +1,15 @@
 //! A funding call whose positions are encoded once, for both its event and its digest.
 
 use crate::{
-    FundingCall, Position, encode_into,
-    funding_call::CARRIED_MARKER,
+    BatchId, FundingCall, Position, encode_into,
     varint_rows::{convert_to_zigzag, encode_rows},
 };
 
 /// The index of [`crate::Event::FundingCalled`] among the variants.
 const FUNDING_CALLED_TAG: u8 = 5;
+
+/// No batch has this id. It precedes the binary encoding of a call that has `carried`.
+pub(crate) const CARRIED_MARKER: BatchId = BatchId(0);
 
 /// The encoding of a member's positions, which both its funding call and the call's digest need.
 #[derive(Clone, Debug)]

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AssetId, BatchId, Digest, EncodedPositions, MemberId, TradeNumberSet, codec::read_field, encode,
+    AssetId, BatchId, Digest, EncodedPositions, MemberId, TradeNumberSet, codec::read_field,
+    encode, encoded_positions::CARRIED_MARKER,
 };
 
 /// A member's net in one asset. A negative `net` is a debit.
@@ -42,9 +43,6 @@ pub struct FundingCall<P = Vec<Position>> {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub carried: Option<CarriedTrades>,
 }
-
-/// No batch has this id. It precedes the binary encoding of a call that has `carried`.
-pub(crate) const CARRIED_MARKER: BatchId = BatchId(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CarriedTrades {

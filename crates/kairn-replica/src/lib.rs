@@ -11,6 +11,7 @@ mod batches;
 mod config;
 mod durability;
 mod error;
+mod fault_control;
 mod faults;
 mod gateway_usage;
 mod leader;
@@ -29,10 +30,13 @@ mod service;
 mod snapshot;
 mod split;
 mod startup;
+mod status;
 mod stored_format;
+mod supervisor;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod timeline;
+mod watch;
 
 pub use config::{ConsoleConfig, FaultInjection, ReplicaConfig, Tuning};
 pub use error::ReplicaError;

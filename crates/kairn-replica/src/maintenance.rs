@@ -11,24 +11,13 @@ use tokio::task::JoinSet;
 use crate::{
     ReplicaError, leader,
     node::Node,
-    peer::{PeerHealth, PeerRequest},
+    peer::{PeerHealth, PeerRequest, lacks_majority_with_space},
 };
 
 const SHARING_TIMEOUT: Duration = Duration::from_secs(5);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// A starting peer needs less than this to find this replica at one of its addresses.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Returns whether a disk is nearly full, and the other replicas that answer are no majority. `is_disk_low`
-/// is this replica's state, and `peer_count` includes the peers that have no entry in `reports`.
-pub(crate) fn lacks_majority_with_space(
-    is_disk_low: bool,
-    reports: &[PeerHealth],
-    peer_count: usize,
-) -> bool {
-    let low_count = reports.iter().filter(|it| it.is_disk_low).count() + usize::from(is_disk_low);
-    low_count > 0 && 2 * (reports.len() + 1 - low_count) <= peer_count + 1
-}
 
 /// Polls the peers. Refuses new trades while this disk is nearly full, or while no majority has free space.
 pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {

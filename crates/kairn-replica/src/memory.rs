@@ -22,7 +22,7 @@ pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
     let max_count = min_count.max(MAX_BLOCK_COUNT);
     let mut touched_count = 0;
     while touched_count < max_count {
-        crate::node::wait_until(&node.is_serving, |is_serving| *is_serving).await;
+        crate::watch::wait_until(&node.is_serving, |is_serving| *is_serving).await;
         let directory = node.get_directory();
         let position_count = (directory.member_count() * directory.asset_count()) as u64;
         let block_count =

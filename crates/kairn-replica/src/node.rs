@@ -30,6 +30,7 @@ use crate::{
     relay::Relay,
     snapshot::Snapshots,
     timeline::{SlipTracker, Timelines},
+    watch::wait_until,
 };
 
 pub(crate) struct Node {
@@ -171,9 +172,4 @@ impl Node {
             ..SettlementOptions::default()
         }
     }
-}
-
-/// Waits until the value of `sender` satisfies `condition`.
-pub(crate) async fn wait_until<T>(sender: &watch::Sender<T>, condition: impl FnMut(&T) -> bool) {
-    sender.subscribe().wait_for(condition).await.expect("the borrowed sender is alive");
 }

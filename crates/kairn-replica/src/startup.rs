@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
-    ReplicaConfig, ReplicaError, backup, durability, faults, leader, maintenance, memory,
+    ReplicaConfig, ReplicaError, backup, durability, fault_control, leader, maintenance, memory,
     monitoring::Console,
     node::Node,
     peer::{self, PeerTable},
@@ -34,6 +34,7 @@ use crate::{
     service::{SettlementService, guard_routes},
     snapshot::{self, SnapshotReplacement, Snapshots},
     stored_format,
+    supervisor::Supervisor,
 };
 
 /// A member that lags by a few seconds then reads from memory, which costs a seventh of reading a chunk.
@@ -52,36 +53,6 @@ pub struct ReplicaSetup {
     pub client_runtime: Option<Handle>,
     /// Sizes quotas and queues. With 1, no thread pool is used.
     pub core_count: usize,
-}
-
-/// Ends every task that it supervises when the first one fails, or when it is dropped.
-pub(crate) struct Supervisor {
-    cancellation: CancellationToken,
-    failures: mpsc::UnboundedSender<ReplicaError>,
-}
-
-impl Supervisor {
-    pub fn supervise<F>(&self, task: F) -> impl Future<Output = ()> + Send + use<F>
-    where
-        F: Future<Output = Result<(), ReplicaError>> + Send,
-    {
-        let (cancellation, failures) = (self.cancellation.clone(), self.failures.clone());
-        async move {
-            if let Some(Err(error)) = cancellation.run_until_cancelled(task).await {
-                let _ = failures.send(error);
-            }
-        }
-    }
-
-    pub fn spawn(&self, task: impl Future<Output = Result<(), ReplicaError>> + Send + 'static) {
-        tokio::spawn(self.supervise(task));
-    }
-}
-
-impl Drop for Supervisor {
-    fn drop(&mut self) {
-        self.cancellation.cancel();
-    }
 }
 
 /// Runs a replica until `shutdown` is cancelled or it fails. Dropping the future is a crash.
@@ -267,7 +238,7 @@ pub(crate) async fn run_replica_with_console(
     if let Some(console) = console {
         console.attach_node(&node);
     }
-    supervisor.spawn(faults::poll_control_file(node.clone()));
+    supervisor.spawn(fault_control::poll_control_file(node.clone()));
     supervisor.spawn(readiness::track_readiness(node.clone()));
     supervisor.spawn(relay::forward_own_commands(node.clone()));
     supervisor.spawn(backup::record_first_service(node.clone()));

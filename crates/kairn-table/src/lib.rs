@@ -8,6 +8,7 @@ mod blocks;
 mod error;
 mod header;
 pub mod jobs;
+mod layout;
 mod quotes;
 mod records;
 mod row;
@@ -17,11 +18,12 @@ use std::{fs::File, io::Read, path::Path, sync::Arc};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+use self::layout::{Field, Layout};
 use crate::{
     blocks::BlockSplitter,
     header::{find_header, list_keys},
     jobs::map_ahead,
-    row::{Field, Layout, RowBlock},
+    row::RowBlock,
     titles::RawTitleRow,
 };
 pub use crate::{

@@ -5,7 +5,7 @@
 
 use memchr::{memchr, memchr_iter};
 
-use crate::row::Layout;
+use crate::layout::Layout;
 
 const RESPELLING_ADVICE: &str = "If an id or a reference was ever sent with these quotes, look it \
     up before you correct the file, or the row may apply twice";

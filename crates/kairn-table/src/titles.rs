@@ -4,8 +4,9 @@ use kairn_protocol::{is_valid_bic, is_valid_isin};
 
 use crate::{
     error::InputError,
+    layout::Layout,
     quotes::check_quotes,
-    row::{Layout, Row, RowBlock},
+    row::{Row, RowBlock},
 };
 
 /// Returns whether a row above the header may be data, given its [`TitleRow::required_texts`].

@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Connector, Listener, server::Handler};
+use crate::{Connector, handler::Handler};
 
 /// A set of hosts joined by one-way links. The host of an address is its part before the colon.
 #[derive(Clone)]
@@ -77,11 +77,6 @@ impl MemoryNetwork {
     ) -> Arc<dyn Connector> {
         let (network, host, key) = (self.clone(), host.to_owned(), key.public_key());
         Arc::new(call::MemoryConnector { network, host, network_id, key })
-    }
-
-    /// Returns a listener for [`crate::serve`]. Calls are refused while no server runs on it.
-    pub fn listen(&self, address: &str) -> Listener {
-        Listener::Memory(MemoryListener { network: self.clone(), address: address.to_owned() })
     }
 
     /// Sets the range of the one-way delay of each request, response and body frame.
@@ -152,8 +147,8 @@ fn set_membership<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) -> bo
 
 /// An address in a [`MemoryNetwork`].
 pub struct MemoryListener {
-    network: MemoryNetwork,
-    address: String,
+    pub(crate) network: MemoryNetwork,
+    pub(crate) address: String,
 }
 
 impl MemoryListener {

@@ -8,14 +8,12 @@ use std::{
 use hashbrown::HashMap;
 use kairn_protocol::{
     BatchId, Deferral, MatchDigest, MemberId, OptionalTerms, RollReason, TermsDigest, Trade,
-    TradeDate, TradeNumber, limits::MAX_MARKED_IDS,
+    TradeDate, TradeNumber, TradeSplit, limits::MAX_MARKED_IDS,
 };
 
 use super::{
     PartyRecord,
     backlog::{Backlog, Blocker},
-    links::Links,
-    splits::Family,
 };
 use crate::{
     Auditor,
@@ -282,5 +280,40 @@ impl Auditor {
             .extend(entry.is_cancelled().then(|| (number.batch_id().next(), number)));
         self.book.trades.insert(number, entry);
         self.update_eligibility(number);
+    }
+}
+
+/// The splits of one submitted trade and its descendants. Their parents stay in the book, where
+/// instructions and successors find them, until none of the family is left to become final.
+#[derive(Default)]
+pub(super) struct Family {
+    pub splits: Vec<TradeSplit>,
+    /// The parents and children that no settled batch has made final.
+    pub unsettled_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    /// By predecessor, while that is pending. All are submitted trades, and may have been split since.
+    pub successors: HashMap<TradeNumber, Vec<TradeNumber>>,
+    /// The ids of the trades that are cancelled in whole or in part, with their parties in ascending order.
+    pub cancelled_ids: BTreeSet<(DatedId, [MemberId; 2])>,
+    /// The successors that were cancelled while unmatched, with their date. A match by number may still find
+    /// one after it is final, because that cancellation is no command.
+    pub cancelled_unmatched: HashMap<TradeNumber, (TradeDate, (MemberId, MatchDigest))>,
+}
+
+impl Links {
+    pub(super) fn forget_ids_before(&mut self, first_id: DatedId) {
+        self.cancelled_ids = self.cancelled_ids.split_off(&(first_id, [MemberId(0); 2]));
+        self.cancelled_unmatched.retain(|_, (date, _)| *date >= first_id.0);
+    }
+
+    /// Returns what [`super::BookTrade::get_awaited_match`] returned when the successor was cancelled.
+    pub(super) fn find_awaited_match(
+        &self,
+        number: TradeNumber,
+    ) -> Option<(MemberId, MatchDigest)> {
+        self.cancelled_unmatched.get(&number).map(|(_, awaited)| *awaited)
     }
 }

@@ -1,38 +1,9 @@
 //! Follows `after`: a successor waits until its predecessor has settled, and is cancelled with it.
 
-use std::collections::BTreeSet;
-
-use hashbrown::HashMap;
-use kairn_protocol::{Event, MatchDigest, MemberId, TradeDate, TradeNumber};
+use kairn_protocol::{Event, MemberId, TradeNumber};
 
 use super::{TradeIdentity, instructions::Notices};
 use crate::{Auditor, TradeStep, parties::get_parties, row_rules::DatedId};
-
-#[derive(Default)]
-pub(super) struct Links {
-    /// By predecessor, while that is pending. All are submitted trades, and may have been split since.
-    successors: HashMap<TradeNumber, Vec<TradeNumber>>,
-    /// The ids of the trades that are cancelled in whole or in part, with their parties in ascending order.
-    cancelled_ids: BTreeSet<(DatedId, [MemberId; 2])>,
-    /// The successors that were cancelled while unmatched, with their date. A match by number may still find
-    /// one after it is final, because that cancellation is no command.
-    cancelled_unmatched: HashMap<TradeNumber, (TradeDate, (MemberId, MatchDigest))>,
-}
-
-impl Links {
-    pub(super) fn forget_ids_before(&mut self, first_id: DatedId) {
-        self.cancelled_ids = self.cancelled_ids.split_off(&(first_id, [MemberId(0); 2]));
-        self.cancelled_unmatched.retain(|_, (date, _)| *date >= first_id.0);
-    }
-
-    /// Returns what [`super::BookTrade::get_awaited_match`] returned when the successor was cancelled.
-    pub(super) fn find_awaited_match(
-        &self,
-        number: TradeNumber,
-    ) -> Option<(MemberId, MatchDigest)> {
-        self.cancelled_unmatched.get(&number).map(|(_, awaited)| *awaited)
-    }
-}
 
 /// What the book knows about the trade that a new row's `after` names.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -17,15 +17,6 @@ use crate::{
     violation::Check,
 };
 
-/// The splits of one submitted trade and its descendants. Their parents stay in the book, where
-/// instructions and successors find them, until none of the family is left to become final.
-#[derive(Default)]
-pub(super) struct Family {
-    splits: Vec<TradeSplit>,
-    /// The parents and children that no settled batch has made final.
-    unsettled_count: usize,
-}
-
 impl Book {
     /// Returns the trades of the book that `number` stands for, in ascending order: itself, or its
     /// descendants that are not split.

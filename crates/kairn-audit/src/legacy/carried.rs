@@ -5,7 +5,7 @@
 
 use kairn_protocol::{CarriedTotals, CarriedTrades, MemberId, Trade, TradeNumber, TradeNumberSet};
 
-use super::pending::PendingTrade;
+use super::pending_trade::PendingTrade;
 use crate::{Auditor, account::net_trades};
 
 impl Auditor {

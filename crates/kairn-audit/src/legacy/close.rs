@@ -6,7 +6,8 @@ use kairn_protocol::{
 };
 
 use super::{
-    pending::{FrozenBatch, PendingTrade},
+    pending::FrozenBatch,
+    pending_trade::PendingTrade,
     statement::{MemberOutcome, StatementContext, is_own_shortage, is_shortage},
 };
 use crate::{

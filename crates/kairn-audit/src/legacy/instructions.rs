@@ -6,7 +6,7 @@ use kairn_protocol::{
     Event, Instruction, InstructionResult, MemberId, Receipt, Trade, TradeNumber,
 };
 
-use super::pending::PendingTrade;
+use super::pending_trade::PendingTrade;
 use crate::{
     Auditor, TradeStep,
     chunk::Streams,

@@ -5,7 +5,7 @@ use kairn_protocol::{
     TradeRejection,
 };
 
-use super::{close::ClosedBatch, pending::PendingTrade};
+use super::{close::ClosedBatch, pending_trade::PendingTrade};
 use crate::{
     Auditor, ViolationKind,
     chunk::{DecodedCommand, Streams},

@@ -10,6 +10,7 @@ mod intake;
 mod marked_ids;
 mod migration;
 mod pending;
+mod pending_trade;
 mod retries;
 mod rolled;
 mod statement;

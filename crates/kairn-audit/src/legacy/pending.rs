@@ -6,47 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 use hashbrown::HashMap;
 use kairn_protocol::{BatchId, MemberId, Position, RollReason, Trade, TradeNumber, TradeNumberSet};
 
-use super::rolled::RolledTrades;
+use super::{
+    pending_trade::{Instructions, PendingTrade},
+    rolled::RolledTrades,
+};
 use crate::{
     directory::Directory,
     parties::get_parties,
     row_rules::{IdHash, IdHasher},
 };
-
-#[derive(Clone, Copy)]
-pub(crate) struct PendingTrade {
-    pub(crate) trade: Trade,
-    pub(crate) submitter: MemberId,
-    pub(crate) id_hash: IdHash,
-}
-
-impl PendingTrade {
-    /// Returns the submitter and the counterparty, whose agreement the trade is under.
-    #[inline]
-    pub(crate) fn get_agreement(&self) -> (MemberId, MemberId) {
-        (self.submitter, self.trade.to_terms(self.submitter).counterparty)
-    }
-
-    #[inline]
-    pub(crate) fn get_party_index(&self, party: MemberId) -> usize {
-        usize::from(self.trade.seller == party)
-    }
-}
-
-/// Each array is by party index.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Instructions {
-    pub(crate) has_hold: [bool; 2],
-    pub(crate) has_cancel: [bool; 2],
-    /// The sequence of the last hold or release.
-    pub(crate) hold_sequences: [u64; 2],
-}
-
-impl Instructions {
-    pub(crate) fn is_cancelled(&self) -> bool {
-        self.has_cancel == [true; 2]
-    }
-}
 
 pub(crate) struct FrozenBatch {
     pub(crate) batch_id: BatchId,

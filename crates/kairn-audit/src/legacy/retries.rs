@@ -5,7 +5,7 @@
 
 use kairn_protocol::{BatchId, Capability, FundingCall};
 
-use super::pending::{FrozenBatch, PendingTrade};
+use super::{pending::FrozenBatch, pending_trade::PendingTrade};
 use crate::{
     Auditor, ViolationKind,
     funding::FundingBatch,

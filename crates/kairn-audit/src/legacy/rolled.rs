@@ -5,7 +5,7 @@
 
 use kairn_protocol::TradeNumber;
 
-use super::pending::PendingTrade;
+use super::pending_trade::PendingTrade;
 
 /// In ascending order of number.
 #[derive(Default)]

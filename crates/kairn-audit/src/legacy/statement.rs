@@ -2,7 +2,10 @@
 
 use kairn_protocol::{AssetId, BacklogSummary, Capability, Position, RollReason, Statement};
 
-use super::pending::{FrozenBatch, MemberCall, PendingTrade};
+use super::{
+    pending::{FrozenBatch, MemberCall},
+    pending_trade::PendingTrade,
+};
 use crate::{
     ViolationKind,
     account::{iter_debits, net_trades},

@@ -10,28 +10,26 @@ mod comparison;
 mod hedge;
 mod pending;
 mod selection;
+mod state;
 mod stream;
 mod submitter;
 
 use std::{
-    collections::BTreeMap,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Poll},
 };
 
 use futures::FutureExt;
 use kairn_protocol::{Outcome, SignedCommand, limits::MAX_COMMAND_BYTES};
 use parking_lot::Mutex;
 pub use pending::SubmitDelay;
-use pending::{OutgoingCommand, PendingCommands, Waiter};
+use pending::Waiter;
 use submitter::Submitter;
-use tokio::{
-    sync::{Notify, oneshot},
-    time::Instant,
-};
+use tokio::{sync::oneshot, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::state::SharedState;
 use crate::{
     ClientError,
     server::{Server, ServerId},
@@ -49,46 +47,6 @@ impl Future for Submission {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.poll_unpin(context).map(|result| result.unwrap_or(Err(ClientError::Closed)))
-    }
-}
-
-/// What the callers, the connections and the [`Submitter`] share.
-#[derive(Default)]
-struct SharedState {
-    pending: PendingCommands,
-    /// The connections that wait for a command.
-    wakers: BTreeMap<ServerId, Waker>,
-    /// The servers of the open streams, best first.
-    open_servers: Vec<Arc<Server>>,
-    /// The payload bytes that were submitted, which decay with each tick.
-    recent_bytes: usize,
-    /// Whether large trade groups are spread over several gateways, and may overtake each other.
-    is_striping: bool,
-    /// Makes the [`Submitter`] start its hedge timer.
-    oldest_command_sent: Arc<Notify>,
-}
-
-impl SharedState {
-    fn poll_request(
-        &mut self,
-        server: ServerId,
-        context: &mut Context,
-    ) -> Poll<Vec<Arc<OutgoingCommand>>> {
-        let had_candidate = self.pending.find_hedge_candidate().is_some();
-        let commands = self.pending.take_request(server, Instant::now());
-        if commands.is_empty() {
-            self.wakers.insert(server, context.waker().clone());
-            return Poll::Pending;
-        }
-        if !had_candidate {
-            self.oldest_command_sent.notify_one();
-        }
-        Poll::Ready(commands)
-    }
-
-    fn wake_connections(&mut self) {
-        let ready = self.wakers.extract_if(.., |server, _| self.pending.has_sendable(*server));
-        ready.for_each(|(_, waker)| waker.wake());
     }
 }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 use tonic::Status;
 
-use super::SharedState;
+use super::state::SharedState;
 use crate::{
     server::{Server, ServerId},
     server_set::ServerSet,

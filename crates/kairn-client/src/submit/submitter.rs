@@ -9,10 +9,10 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 use tonic::Status;
 
 use super::{
-    SharedState,
     comparison::GatewayComparison,
     hedge::{Action, Hedger},
     selection::select_servers,
+    state::SharedState,
     stream::{Silences, SubmitStream},
 };
 use crate::{

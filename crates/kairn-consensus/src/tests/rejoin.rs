@@ -4,7 +4,7 @@ use std::{
     time::Duration,
 };
 
-use kairn_coordinator::{promotion::RestoredReplicas, rejoin::compute_epoch};
+use kairn_coordinator::rejoin::{RestoredReplicas, compute_epoch};
 use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
 use kairn_protocol::ReplicaId;
 

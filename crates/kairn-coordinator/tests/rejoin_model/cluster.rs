@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_coordinator::{
     generations::Generations,
-    promotion::{PromotionStep, RestoredReplicas, plan_promotion},
-    rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report, compute_epoch},
+    promotion::{PromotionStep, plan_promotion},
+    rejoin::{
+        Ballot, Floors, LogId, Rejoin, RejoinConfig, Report, RestoredReplicas, compute_epoch,
+    },
 };
 use kairn_protocol::ReplicaId;
 

@@ -1,74 +1,29 @@
 //! The commands that a gateway has taken and not yet answered.
 
+mod conditions;
 mod date;
 mod quota;
+mod reply;
 mod summary;
 mod window;
 
 use std::time::Duration;
 
-use kairn_api::{CommandId, must_wake_sender, proto, wait_for_wake};
+use kairn_api::{CommandId, must_wake_sender, wait_for_wake};
 use kairn_http::{Hop, HopStats};
-use kairn_protocol::{Outcome, Principal, Refusal, SignedCommand, encode};
+use kairn_protocol::{Refusal, SignedCommand};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{Notify, mpsc},
-    time::Instant,
-};
+use tokio::{sync::Notify, time::Instant};
 
-pub use self::summary::{
-    OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, ReplySummary, RowCounts,
+pub use self::{
+    conditions::IntakeConditions,
+    reply::{Reply, WaiterKey},
+    summary::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, ReplySummary, RowCounts},
+    window::RESEND_TIMEOUT,
 };
-pub(crate) use self::window::Resend;
 use self::{date::find_date_refusal, window::Window};
+pub(crate) use self::{reply::ReplySender, window::Resend};
 use crate::{BundledCommand, ReplyMetrics};
-
-/// What the replicas know, and a gateway needs, to decide whether it takes a command.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct IntakeConditions {
-    pub is_disk_full: bool,
-    pub member_bytes_per_second: u64,
-    /// A time on the latest date whose trades the ledger does not reject for being in the future.
-    /// Before rules 5 it is the next close.
-    pub known_time_ms: Option<u64>,
-    /// An upper bound of the current time by the majority's clocks, if one is known.
-    pub max_time_ms: Option<u64>,
-}
-
-/// Names the command that a reply answers. It includes the signature, so that the rejection of a
-/// damaged copy is not taken for that of the original.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WaiterKey {
-    pub signer: Principal,
-    pub sequence: u64,
-    pub command: CommandId,
-}
-
-#[derive(Clone, Debug)]
-pub struct Reply {
-    pub message: proto::Reply,
-    pub summary: ReplySummary,
-}
-
-impl Reply {
-    /// Returns an unsealed reply.
-    pub fn from_outcome(sequence: u64, outcome: &Outcome) -> Self {
-        Self::with_summary(
-            sequence,
-            outcome,
-            ReplySummary::new(outcome, RowCounts::new(outcome), 0),
-        )
-    }
-
-    pub fn with_summary(sequence: u64, outcome: &Outcome, summary: ReplySummary) -> Self {
-        let message = proto::Reply { sequence, outcome: encode(outcome).into(), seal: None };
-        Self { message, summary }
-    }
-}
-
-/// Takes replies back to one submit stream, whose window bounds them.
-pub(crate) type ReplySender = mpsc::UnboundedSender<Reply>;
 
 #[derive(Default)]
 pub struct Intake {

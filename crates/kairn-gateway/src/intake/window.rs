@@ -11,9 +11,12 @@ use kairn_protocol::{Principal, Refusal, SignedCommand};
 use tokio::time::Instant;
 
 use super::{
-    IntakeConditions, REPEATED_TRADE_COST_BYTES, Reply, ReplySender, WaiterKey, quota::Quota,
+    REPEATED_TRADE_COST_BYTES,
+    conditions::IntakeConditions,
+    quota::Quota,
+    reply::{Reply, ReplySender, WaiterKey},
 };
-use crate::{BundledCommand, RESEND_TIMEOUT};
+use crate::BundledCommand;
 
 /// Once this much waits in a class, only signers below an equal share of it are admitted.
 const SHARED_BYTES: usize = 128 << 20;
@@ -27,6 +30,10 @@ const TURN_BYTES: usize = 32 << 10;
 /// The longest time between two bundles while commands wait.
 const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
 const BUNDLE_BACKOFF_PERCENT: u32 = 100;
+
+/// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows,
+/// or the replica that would answer it skips its entry by installing a snapshot.
+pub const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns what `command` counts for in quotas. Verifying its signature costs about as much as
 /// applying 1 KiB of trades.

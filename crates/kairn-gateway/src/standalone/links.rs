@@ -13,14 +13,12 @@ use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
-use super::{Directory, Gateway};
+use super::state::{Directory, Gateway, Link};
 use crate::{
     Reply,
     link::{
         HEARTBEAT_INTERVAL, LinkUpdate,
-        proto::{
-            FeedRequest, LinkRequest, LinkResponse, link_request::Body, relay_client::RelayClient,
-        },
+        proto::{LinkRequest, LinkResponse, link_request::Body, relay_client::RelayClient},
     },
 };
 
@@ -33,14 +31,6 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A follower that is further behind loses bundles, and reads them from the leader.
 const MAX_QUEUED_BUNDLES: usize = 4;
-
-pub(super) struct Link {
-    pub bundles: mpsc::Sender<Body>,
-    pub source_token: watch::Sender<u64>,
-    /// It holds a few requests for each subscription.
-    pub feed_requests: mpsc::UnboundedSender<FeedRequest>,
-    pub directory: Arc<Directory>,
-}
 
 struct LinkTask {
     replica: ReplicaInfo,

@@ -1,5 +1,7 @@
 //! For tests: what a faulty gateway can do to commands, replies and pages.
 
+mod kind;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -13,27 +15,13 @@ use kairn_protocol::{
 };
 use tonic::Status;
 
-use super::Gateway;
+pub use self::kind::Misbehavior;
+use super::state::Gateway;
 use crate::BundledCommand;
 
 /// One message in this many is affected.
 const FAULT_PERIOD: u64 = 3;
 const MAX_DELAY_MS: u64 = 700;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Misbehavior {
-    #[default]
-    None,
-    Delay,
-    Drop,
-    Reorder,
-    Repeat,
-    /// Sends the replicas forged commands, and the members forged replies and pages.
-    Lie,
-    /// Removes the events and the seal of pages. A member leaves a gateway at its first forgery, which
-    /// under [`Self::Lie`] is rarely this one.
-    Omit,
-}
 
 fn draw_misbehavior(gateway: &Gateway) -> (Misbehavior, u64) {
     let (misbehavior, number) = (*gateway.misbehavior.borrow(), gateway.environment.generate_u64());

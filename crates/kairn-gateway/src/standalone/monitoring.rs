@@ -11,7 +11,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::{Gateway, service::UNREADY_REASON};
+use super::{service::UNREADY_REASON, state::Gateway};
 
 pub(super) fn create_router(gateway: Arc<Gateway>, token: Token) -> Router {
     Router::new()

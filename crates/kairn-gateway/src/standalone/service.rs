@@ -1,6 +1,6 @@
 //! The gRPC service for members.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
@@ -9,7 +9,10 @@ use kairn_protocol::{MemberId, NetworkId, Principal, PublicKey, StreamId, decode
 use tokio::sync::{mpsc, watch};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Gateway, feed::SubscriberId};
+use super::{
+    feed::SubscriberId,
+    state::{Gateway, StreamKind},
+};
 use crate::{
     Endorsement, Intake, IntakeConditions, Submitter,
     link::{MAX_MEMBER_SUBSCRIPTIONS, Subscription},
@@ -17,26 +20,6 @@ use crate::{
 };
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
-
-#[derive(Clone, Copy, Debug)]
-enum StreamKind {
-    Submit,
-    Subscribe,
-}
-
-/// Each member's open streams, by [`StreamKind`].
-#[derive(Default)]
-pub(super) struct StreamCounts([BTreeMap<MemberId, usize>; 2]);
-
-impl StreamCounts {
-    pub fn get_totals(&self) -> [u64; 2] {
-        self.0.each_ref().map(|counts| counts.values().sum::<usize>() as u64)
-    }
-
-    fn get_count_mut(&mut self, kind: StreamKind, member: MemberId) -> &mut usize {
-        self.0[kind as usize].entry(member).or_default()
-    }
-}
 
 /// One authenticated stream.
 struct MemberCall {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kairn_protocol::ReplicaId;
 use tokio::sync::mpsc;
 
-use super::Gateway;
+use super::state::Gateway;
 use crate::{
     BundleSink, BundledCommand, broadcast::BundleEncoder, forward_commands,
     link::proto::link_request::Body,

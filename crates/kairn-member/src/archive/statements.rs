@@ -13,9 +13,6 @@ use crate::{
 
 const MAX_FILE_BYTES: usize = 8 << 20;
 
-/// The statements of the file that was read last, so that reading a date reads each file once.
-pub(crate) type StatementCache = parking_lot::Mutex<Vec<StatementRecord>>;
-
 /// A file of one batch holds its record, and any other a list of records.
 fn get_statement_file(directory: &Path, batches: &RangeInclusive<u64>) -> ValueFile {
     let (first, last) = (batches.start(), batches.end());

@@ -10,9 +10,9 @@ use std::{
     marker::PhantomData,
 };
 
-use kairn_protocol::{BlockHasher, Genesis};
+use kairn_protocol::Genesis;
 use serde::{
-    Deserialize, Deserializer, Serialize,
+    Deserialize, Deserializer,
     de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor},
 };
 use serde_json::{Map, Value, json};
@@ -20,73 +20,14 @@ use serde_json::{Map, Value, json};
 use super::{
     VerificationError, VerificationReport, legacy,
     proof::{FORMAT_VERSION, ProofBatch},
-    verify::{Verifier, decode_hex, require},
+    sections::{Document, SectionDigest},
+    verification_error::{decode_hex, require},
+    verify::Verifier,
+    views::{FinalTradeLine, MovementView, PendingLine},
 };
-use crate::statement::views::{
-    BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, MovementView, PendingLine,
-    TradeView,
-};
+use crate::statement::views::{BalanceLine, CounterpartyLine, DailyStatement};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
-
-/// An item of one of a statement's long arrays.
-pub(super) trait Line: Serialize {
-    /// Returns which optional fields the line has. Its binary encoding omits the others, and has no field names.
-    fn list_present_fields(&self) -> impl Serialize {}
-}
-
-impl Line for MovementView {}
-
-impl Line for FinalTradeLine {
-    fn list_present_fields(&self) -> impl Serialize {
-        list_trade_fields(&self.trade)
-    }
-}
-
-impl Line for PendingLine {
-    fn list_present_fields(&self) -> impl Serialize {
-        let Self { trade, roll_reason: _, age_days, at_fault, wait_reason } = self;
-        (list_trade_fields(trade), age_days.is_some(), at_fault.is_some(), wait_reason.is_some())
-    }
-}
-
-/// The pattern names every field, so that a new one cannot be missed.
-fn list_trade_fields(trade: &TradeView) -> [bool; 6] {
-    #[rustfmt::skip]
-    let TradeView {
-        trade_id: _, trade_date: _, trade_number: _, batch_id: _, buyer: _, seller: _, isin: _, quantity: _, amount: _,
-        settlement_date, kind, after, after_trade_date, allows_partial, parent_number,
-    } = trade;
-    [
-        settlement_date.is_some(),
-        kind.is_dvp(),
-        after.is_some(),
-        after_trade_date.is_some(),
-        *allows_partial,
-        parent_number.is_some(),
-    ]
-}
-
-#[derive(Default, PartialEq)]
-pub(super) struct SectionDigest {
-    hasher: BlockHasher,
-    pub line_count: usize,
-}
-
-impl SectionDigest {
-    pub fn add_line(&mut self, line: &impl Line) {
-        self.hasher.add_value(&(line.list_present_fields(), line));
-        self.line_count += 1;
-    }
-}
-
-pub(super) struct Document {
-    /// The fields other than the long arrays.
-    pub summary: DailyStatement,
-    pub movements: SectionDigest,
-    pub trades: SectionDigest,
-    pub pending: Option<SectionDigest>,
-}
 
 /// Checks the JSON statement in `file` against its proof, trusting only `genesis`.
 pub fn verify_statement_file(

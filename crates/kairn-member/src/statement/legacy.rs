@@ -12,7 +12,8 @@ use super::{
     VerificationError,
     directory::ProofDirectory,
     proof::{ProofBatch, ProofHeader, encode_trades},
-    verify::{Verifier, decode_hex, require},
+    verification_error::{decode_hex, require},
+    verify::Verifier,
 };
 use crate::{
     BookedTrade, BooksError, Movement,

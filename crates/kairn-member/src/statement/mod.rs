@@ -16,7 +16,9 @@ mod legacy;
 mod pending_trades;
 mod proof;
 mod report;
+mod sections;
 mod trades;
+mod verification_error;
 mod verify;
 pub mod views;
 
@@ -25,11 +27,11 @@ use kairn_protocol::{AssetId, MemberId, Statement, TradeKind};
 pub use self::{
     archive_reader::{ArchiveReader, ReadError},
     build::Day,
+    verification_error::VerificationError,
 };
 pub use self::{
     document::{verify_daily_statement, verify_statement_file},
     report::VerificationReport,
-    verify::VerificationError,
 };
 use crate::{
     BookedTrade,

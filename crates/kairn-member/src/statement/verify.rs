@@ -2,16 +2,16 @@
 
 use kairn_protocol::{
     BacklogSummary, BatchContext, BatchId, Certificate, CertifiedStatement, Digest, Genesis,
-    Statement, TradeDate, decode,
+    Statement, TradeDate,
 };
-use serde::de::DeserializeOwned;
 
 use super::{
     NameSource, VerificationReport,
     balances::{BalanceReplay, describe_gap, describe_movements},
-    document::{Document, SectionDigest},
     proof::{ProofBatch, ProofGap, ProofHeader, is_date_start, is_whole_date},
+    sections::{Document, SectionDigest},
     trades::TradeReplay,
+    verification_error::{VerificationError, require},
 };
 use crate::{
     BooksError,
@@ -19,32 +19,6 @@ use crate::{
     books::{RefinedReasons, SignerHistory},
     statement::views::{BalanceLine, U64},
 };
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum VerificationError {
-    #[error("it is not the output of `kairn statement --json`: {0}")]
-    MalformedDocument(String),
-    #[error("format_version {0} is not supported")]
-    UnsupportedVersion(u32),
-    #[error("the statement is for network {0}, which is not the given one")]
-    WrongNetwork(String),
-    #[error("the proof is not hexadecimal text")]
-    MalformedProof,
-    #[error("the proof does not hold: {0}")]
-    Proof(#[from] BooksError),
-    #[error("the statement's {0} differ from what the proof certifies")]
-    Mismatch(&'static str),
-}
-
-pub(super) fn require(condition: bool, section: &'static str) -> Result<(), VerificationError> {
-    if condition { Ok(()) } else { Err(VerificationError::Mismatch(section)) }
-}
-
-pub(super) fn decode_hex<T: DeserializeOwned>(text: &str) -> Result<T, VerificationError> {
-    let mut bytes = vec![0; text.len() / 2];
-    hex::decode_to_slice(text, &mut bytes).map_err(|_| VerificationError::MalformedProof)?;
-    Ok(decode(&bytes).map_err(BooksError::from)?)
-}
 
 fn verify_signer_changes(
     genesis: &Genesis,

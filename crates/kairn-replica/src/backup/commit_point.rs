@@ -17,11 +17,7 @@ use kairn_storage::Format;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    ReplicaConfig, ReplicaError,
-    node::{Node, wait_until},
-    peer::PeerRequest,
-};
+use crate::{ReplicaConfig, ReplicaError, node::Node, peer::PeerRequest, watch::wait_until};
 
 const FORMAT: Format = Format { magic: *b"KAIRNCMT", version: 1 };
 /// The stored point trails the applied index by at most this and one write.

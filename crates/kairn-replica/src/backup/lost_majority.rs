@@ -6,10 +6,7 @@ use anyhow::Context;
 use kairn_platform::Environment;
 use kairn_protocol::Genesis;
 
-use crate::{
-    ReplicaConfig, ReplicaError,
-    node::{Node, wait_until},
-};
+use crate::{ReplicaConfig, ReplicaError, node::Node, watch::wait_until};
 
 /// The age of a genesis from which empty disks no longer start its network by themselves.
 const BOOTSTRAP_PERIOD_MS: u64 = 7 * 86_400_000;

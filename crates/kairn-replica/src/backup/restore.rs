@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_consensus::{ConsensusConfig, restore_log};
-use kairn_coordinator::promotion::RestoredReplicas;
+use kairn_coordinator::rejoin::RestoredReplicas;
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Digest, Genesis, ReplicaId};
 use kairn_storage::Chunk;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use kairn_consensus::{ConsensusConfig, LogTail};
-use kairn_coordinator::promotion::RestoredReplicas;
+use kairn_coordinator::rejoin::RestoredReplicas;
 use kairn_platform::Environment;
 use kairn_protocol::Genesis;
 use kairn_storage::{Format, SnapshotStore, StorageError, read_value, write_value};

@@ -6,7 +6,7 @@ use kairn_protocol::BatchId;
 use kairn_storage::{StorageError, Tier};
 use tokio::time::Instant;
 
-use super::{record_outcome, validation::verify_stored_chunks};
+use super::{state::record_outcome, validation::verify_stored_chunks};
 use crate::{ReplicaError, node::Node};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);

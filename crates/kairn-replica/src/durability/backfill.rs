@@ -9,14 +9,14 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_protocol::{BatchId, ReplicaId};
-use kairn_storage::{ChunkImport, HistoryHandle, StorageError, Tier, VerifiedImport};
-use tonic::Status;
+use kairn_storage::{HistoryHandle, Tier, VerifiedImport};
 
 use super::{
-    get_missing_batches,
-    peers::{Source, list_sources},
-    record_outcome,
-    validation::{WrongChunk, validate_copies, verify_stored_chunks},
+    batch_set::get_missing_batches,
+    download::{MAX_GROUP_CHUNKS, download_peer_chunk, is_invalid, is_missing_on_peer},
+    peers::list_sources,
+    state::{Source, record_outcome},
+    validation::{validate_copies, verify_stored_chunks},
 };
 use crate::{
     ReplicaError,
@@ -26,8 +26,6 @@ use crate::{
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
-/// The most chunks in one answer. Each takes a file descriptor until the group is published.
-pub(super) const MAX_GROUP_CHUNKS: usize = 128;
 
 /// Runs on a worker: it writes whole chunks.
 pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError> {
@@ -86,20 +84,6 @@ async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<
     }
 }
 
-fn is_corrupt(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(StorageError::is_corrupt)
-}
-
-pub(super) fn is_invalid(error: &anyhow::Error) -> bool {
-    is_corrupt(error) || error.is::<WrongChunk>()
-}
-
-/// This failure has no status code of its own.
-pub(super) fn is_missing_on_peer(error: &anyhow::Error) -> bool {
-    let suffix = StorageError::Missing(String::new()).to_string();
-    error.downcast_ref().is_some_and(|status: &Status| status.message().ends_with(&suffix))
-}
-
 /// Old history must not take the space that new trades need. The archive may be draining the disk.
 fn check_free_space(node: &Node) -> anyhow::Result<()> {
     let space = node.environment.file_system.get_disk_space(&node.config.data_directory)?;
@@ -140,36 +124,4 @@ async fn import_group(
     }
     validate_copies(node, peer, imports.iter().map(VerifiedImport::get_chunk).collect()).await?;
     Ok(node.history.finish_imports(imports)?)
-}
-
-pub(super) async fn download_peer_chunk(
-    node: &Node,
-    peer: ReplicaId,
-    batch_id: BatchId,
-) -> anyhow::Result<VerifiedImport> {
-    let read_chunk = |offset| async move {
-        Ok(node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?)
-    };
-    let import = download_chunk(node.history.begin_import(batch_id)?, read_chunk).await;
-    if import.as_ref().is_err_and(is_corrupt) {
-        // The peer's own scrub finds the damage too, but later.
-        let _ = node.peers.call::<()>(peer, &PeerRequest::ReportCorruptChunk(batch_id)).await;
-    }
-    import
-}
-
-/// Copies one chunk. `read_chunk` takes an offset, and returns no bytes at the end.
-pub(crate) async fn download_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
-    mut import: ChunkImport,
-    read_chunk: impl Fn(u64) -> F,
-) -> anyhow::Result<VerifiedImport> {
-    let mut offset = 0;
-    loop {
-        let bytes = read_chunk(offset).await?;
-        if bytes.is_empty() {
-            return Ok(import.verify()?);
-        }
-        import.write(&bytes)?;
-        offset += bytes.len() as u64;
-    }
 }

@@ -5,69 +5,29 @@
 
 mod archive;
 mod backfill;
+mod batch_set;
+mod download;
 mod peers;
 mod scrub;
+mod state;
 mod validation;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
-use kairn_protocol::{HistoryInventory, StorageStatus};
-use parking_lot::Mutex;
-use rangemap::RangeSet;
+use kairn_protocol::StorageStatus;
 
-use self::peers::PeerStorage;
+use self::batch_set::{BatchSet, get_missing_batches};
 pub(crate) use self::{
     archive::{maintain_archive, monitor_directories},
-    backfill::{backfill_history, download_chunk, read_small_chunks},
+    backfill::{backfill_history, read_small_chunks},
+    batch_set::count_batches,
+    download::download_chunk,
     peers::poll_peer_storage,
     scrub::{scrub_history, scrub_snapshots},
+    state::Durability,
     validation::hash_chunks,
 };
 use crate::node::Node;
-
-/// A set of batch ids.
-type BatchSet = RangeSet<u64>;
-
-#[derive(Default)]
-pub(crate) struct Durability {
-    pub peers: PeerStorage,
-    pub scrubbed_bytes: AtomicU64,
-    pub copied_chunk_count: AtomicU64,
-    /// The last sealed batch when the replica caught up. A replay can outrun the writing of chunks.
-    pub replayed_batch: AtomicU64,
-    /// Until then, the first peer that answers would seem to have the only copies.
-    has_polled_peers: AtomicBool,
-    directory_error: Mutex<Option<String>>,
-    archive_error: Mutex<Option<String>>,
-    snapshot_error: Mutex<Option<String>>,
-    /// Why the last round of the backfill left chunks that a peer has.
-    backfill_error: Mutex<Option<String>>,
-}
-
-impl Durability {
-    /// Returns whether the scrub has found a damaged file in the latest snapshot.
-    pub fn is_snapshot_damaged(&self) -> bool {
-        self.snapshot_error.lock().is_some()
-    }
-}
-
-fn get_missing_batches(inventory: &HistoryInventory) -> BatchSet {
-    inventory.missing_batches.iter().filter(|batches| !batches.is_empty()).cloned().collect()
-}
-
-pub(crate) fn count_batches(batches: &BatchSet) -> u64 {
-    batches.iter().map(|range| range.end - range.start).sum()
-}
-
-/// Stores the outcome of a repeated `operation` in `last_error`, and logs the first failure in a row.
-fn record_outcome(last_error: &Mutex<Option<String>>, operation: &str, error: Option<String>) {
-    let previous = std::mem::replace(&mut *last_error.lock(), error.clone());
-    match (previous, error) {
-        (None, Some(error)) => tracing::warn!(%error, "{operation} failed"),
-        (Some(_), None) => tracing::info!("{operation} no longer fails"),
-        _ => {}
-    }
-}
 
 pub(crate) fn get_storage_status(node: &Node) -> StorageStatus {
     // Read first: an inventory from before a snapshot's installation lists nothing as missing.

@@ -1,64 +1,23 @@
 //! What the other replicas store.
 
 use std::{
-    collections::BTreeMap,
     ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use futures::future::join_all;
-use kairn_protocol::{BatchId, ReplicaId, StorageStatus};
-use parking_lot::Mutex;
+use kairn_protocol::{ReplicaId, StorageStatus};
 use tonic::Status;
 
-use super::{BatchSet, get_missing_batches};
+use super::{
+    batch_set::{BatchSet, get_missing_batches},
+    state::{PeerRecord, Source},
+};
 use crate::{ReplicaError, node::Node, peer::PeerRequest};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// It outlasts the peer's reachability: a stopped replica gains no chunk.
-#[derive(Default)]
-struct PeerRecord {
-    /// The answer to the last poll, if there was one.
-    status: Option<StorageStatus>,
-    last_batch: BatchId,
-    missing_batches: BatchSet,
-    /// The missing batches for which the peer has a file that it has yet to verify.
-    unverified_batches: BatchSet,
-}
-
-/// A peer, and the batches whose chunks it can supply.
-pub(super) struct Source {
-    pub replica: ReplicaId,
-    pub batches: BatchSet,
-    /// Any other peer may have missed a restore.
-    pub is_caught_up: bool,
-}
-
-#[derive(Default)]
-pub(crate) struct PeerStorage(Mutex<BTreeMap<ReplicaId, PeerRecord>>);
-
-impl PeerStorage {
-    /// Returns the peer's answer to the last poll.
-    pub fn get_status(&self, peer: ReplicaId) -> Option<StorageStatus> {
-        self.0.lock().get(&peer)?.status.clone()
-    }
-
-    /// Returns `None` unless the peer answered the last poll.
-    fn get_source(&self, replica: ReplicaId) -> Option<Source> {
-        let records = self.0.lock();
-        let record = records.get(&replica)?;
-        let is_caught_up = record.status.as_ref()?.is_caught_up;
-        let batches = record.missing_batches.gaps(&(0..record.last_batch.0 + 1)).collect();
-        Some(Source { replica, batches, is_caught_up })
-    }
-
-    pub(super) fn record_missing_chunk(&self, peer: ReplicaId, batch_id: BatchId) {
-        self.0.lock().entry(peer).or_default().missing_batches.insert(batch_id.0..batch_id.0 + 1);
-    }
-}
 
 /// Returns the peers that answered the last poll. The leader is last: its network is the scarcest.
 pub(super) fn list_sources(node: &Node) -> Vec<Source> {

@@ -8,7 +8,7 @@ use std::{
 use kairn_protocol::{BatchId, Digest};
 use kairn_storage::StorageError;
 
-use super::record_outcome;
+use super::state::record_outcome;
 use crate::{ReplicaError, leader, node::Node};
 
 /// The time before each pass.

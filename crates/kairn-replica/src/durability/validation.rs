@@ -12,24 +12,11 @@ use kairn_protocol::{
 use kairn_storage::{Candidate, Chunk, HistoryHandle, StorageError, Tier, Verdict};
 
 use super::{
-    backfill::{MAX_GROUP_CHUNKS, download_peer_chunk, is_invalid, is_missing_on_peer},
+    download::{MAX_GROUP_CHUNKS, WrongChunk, download_peer_chunk, is_invalid, is_missing_on_peer},
     find_lost_batches,
-    peers::Source,
+    state::Source,
 };
 use crate::{node::Node, peer::PeerRequest};
-
-#[derive(Debug, thiserror::Error)]
-pub(super) enum WrongChunk {
-    #[error("the certificate of batch {0} is not the one that the next batch continues")]
-    OutsideChain(BatchId),
-    #[error("batch {0} follows a restore, and cannot be checked without the next batch")]
-    Unlinked(BatchId),
-    #[error(
-        "replica {replica} has other events for batch {batch_id}; \
-         audit both history directories, and remove the chunk that fails"
-    )]
-    Disputed { batch_id: BatchId, replica: ReplicaId },
-}
 
 /// Returns the settlement digest of `batch_id`, unless this replica lacks the next chunk.
 fn find_settlement_digest(node: &Node, batch_id: BatchId) -> Option<Digest> {

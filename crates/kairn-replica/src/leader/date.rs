@@ -6,7 +6,7 @@ use std::time::Duration;
 use kairn_protocol::{Capability, Entry, TradeDate};
 
 use super::propose_entry;
-use crate::node::{Node, wait_until};
+use crate::{node::Node, watch::wait_until};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -23,9 +23,10 @@ use tokio::sync::watch;
 pub(crate) use self::proposal::ProposalQueue;
 use self::timers::{BatchTimers, FOLLOWER_POLL_INTERVAL};
 use crate::{
-    CrashPoint, ReplicaError, faults,
-    node::{Node, wait_until},
+    CrashPoint, ReplicaError, fault_control,
+    node::Node,
     peer::{PeerHealth, Subject, gather_attestations},
+    watch::wait_until,
 };
 
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -202,11 +203,11 @@ async fn schedule_batches(
             match action {
                 Action::Freeze { batch_id, time_ms } => {
                     let proposal = propose_entry(node, &Entry::Freeze { batch_id, time_ms });
-                    if faults::get_crash_point(node) == Some(CrashPoint::AfterCommit)
+                    if fault_control::get_crash_point(node) == Some(CrashPoint::AfterCommit)
                         && view.pipeline.count_batches_in_flight() + 1 == MAX_BATCHES_IN_FLIGHT
                         && proposal.await.is_ok()
                     {
-                        return Err(faults::crash(node));
+                        return Err(fault_control::crash(node));
                     }
                 }
                 Action::CloseFunding { batch_id } => closing::close_funding(node, batch_id).await,
@@ -254,14 +255,14 @@ async fn propose_settlement(
         let proposal = propose_entry(node, &Entry::Settle(Box::new(entry)));
         *last_settlement = Some((batch_id, proposal.shared()));
     }
-    if is_freeze_blocked && faults::get_crash_point(node) == Some(CrashPoint::BeforeCommit) {
+    if is_freeze_blocked && fault_control::get_crash_point(node) == Some(CrashPoint::BeforeCommit) {
         drop(propose_entry(
             node,
             &Entry::Freeze { batch_id: view.pipeline.collecting_batch(), time_ms },
         ));
         // Consensus starts to write and send both entries, so any of the logs may have them.
         tokio::task::yield_now().await;
-        return Err(faults::crash(node));
+        return Err(fault_control::crash(node));
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use kairn_protocol::{Digest, HistoryCopies, ReplicaId, ReplicaStatus, StorageStatus};
 use serde::Serialize;
 
-use crate::{durability, node::Node, readiness};
+use crate::{durability, node::Node, status::get_status};
 
 pub(super) fn find_unready_reason(node: &Node) -> Option<String> {
     if *node.is_serving.borrow() {
@@ -36,7 +36,7 @@ pub(super) struct ReplicaHealth {
 
 /// Returns this replica and its peers, in ascending order of id.
 pub(super) fn list_replica_health(node: &Node) -> Vec<ReplicaHealth> {
-    let own_status = readiness::get_status(node);
+    let own_status = get_status(node);
     let describe = |id, status: Option<&ReplicaStatus>, is_disk_low| ReplicaHealth {
         id,
         status: status.cloned(),

@@ -1,15 +1,10 @@
 //! `/metrics`. Most values are read from the node at each scrape; [`Metrics`] holds the rest.
 
-use std::{
-    sync::OnceLock,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering};
 
 use axum::{extract::State, response::Response};
-use kairn_http::{Histogram, encode_metrics};
-use kairn_protocol::{BatchReport, Problem, ReplicaRole};
-use parking_lot::Mutex;
+use kairn_http::encode_metrics;
+use kairn_protocol::ReplicaRole;
 use prometheus_client::{
     metrics::{
         counter::ConstCounter,
@@ -23,9 +18,10 @@ use super::{
     Console, ConsoleError,
     health::{ReplicaHealth, count_history_copies, list_replica_health},
     problems::{NETWORK_OUTAGE_CODES, update_problems},
+    recorded::Recorded,
     timelines::register_timelines,
 };
-use crate::{durability, node::Node, readiness};
+use crate::{durability, node::Node, status::get_status};
 
 const ROLES: [(ReplicaRole, &str); 5] = [
     (ReplicaRole::Rejoining, "rejoining"),
@@ -38,32 +34,6 @@ const ROLES: [(ReplicaRole, &str); 5] = [
 /// A metric with one label.
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
-/// What the replica's tasks record as they run.
-#[derive(Default)]
-pub(crate) struct Metrics {
-    recorded: Mutex<Recorded>,
-    /// The last result of [`update_problems`].
-    pub(super) problems: Mutex<Vec<Problem>>,
-    /// The reports from before this process's first, newest first. Only a console loads them.
-    pub(super) earlier_reports: OnceLock<Vec<BatchReport>>,
-}
-
-#[derive(Clone, Default)]
-struct Recorded {
-    finality: Histogram,
-    free_disk_bytes: Option<u64>,
-}
-
-impl Metrics {
-    pub fn record_finality(&self, finality_ms: u64) {
-        self.recorded.lock().finality.observe(Duration::from_millis(finality_ms), 1);
-    }
-
-    pub fn set_free_disk_bytes(&self, free_disk_bytes: u64) {
-        self.recorded.lock().free_disk_bytes = Some(free_disk_bytes);
-    }
-}
-
 /// Registers each `(name, help, value)` whose value is known.
 fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, Option<u64>)]) {
     for (name, help, value) in gauges {
@@ -74,7 +44,7 @@ fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, Option<u64>)]
 }
 
 fn register_status(registry: &mut Registry, node: &Node) {
-    let (status, log) = (readiness::get_status(node), node.consensus.get_progress());
+    let (status, log) = (get_status(node), node.consensus.get_progress());
     let roles = Labelled::<Gauge>::default();
     for (role, label) in ROLES {
         roles.get_or_create(&[("role", label)]).set((role == status.role).into());

@@ -9,27 +9,24 @@ mod health;
 mod metrics;
 mod overview;
 mod problems;
+mod recorded;
 mod reports;
 mod samples;
+mod server;
 mod timelines;
 
 use std::sync::{Arc, OnceLock};
 
 use axum::{
-    Json, Router,
-    extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
-    middleware,
+    Json,
+    http::StatusCode,
     response::{IntoResponse, Response},
-    routing::get,
 };
-use kairn_http::{JAVASCRIPT, Server, Token, create_page_routes, require_token};
-use kairn_platform::Environment;
 use parking_lot::Mutex;
 
 use self::samples::Samples;
-pub(crate) use self::{metrics::Metrics, problems::update_problems};
-use crate::{ConsoleConfig, node::Node};
+pub(crate) use self::{problems::update_problems, recorded::Metrics};
+use crate::node::Node;
 
 const STARTING_REASON: &str = "loading the snapshot and the log";
 
@@ -53,70 +50,9 @@ impl IntoResponse for ConsoleError {
 }
 
 impl Console {
-    /// Serves until the process ends.
-    pub fn start(config: &ConsoleConfig, repair_count: u32) -> anyhow::Result<Arc<Self>> {
-        let environment = Environment::from_system();
-        let token = Token::load_or_create(&config.token_file, &environment)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let server = runtime.block_on(Server::bind(config, "console"))?;
-        let console = Arc::new(Self {
-            node: OnceLock::new(),
-            start_time_ms: environment.get_time_ms(),
-            repair_count,
-            samples: Mutex::default(),
-            runtime: runtime.handle().clone(),
-        });
-        runtime.spawn(samples::record_samples(console.clone()));
-        let router = create_router(console.clone(), token);
-        std::thread::Builder::new().name("console".to_owned()).spawn(move || {
-            if let Err(error) = runtime.block_on(server.serve(router)) {
-                tracing::error!(%error, "the console failed; the replica continues without it");
-            }
-        })?;
-        Ok(console)
-    }
-
-    pub fn attach_node(&self, node: &Arc<Node>) {
-        self.node.get_or_init(|| node.clone());
-        self.runtime.spawn(reports::load_reports_when_serving(node.clone()));
-    }
-
     fn get_node(&self) -> Result<&Node, ConsoleError> {
         self.node.get().map(Arc::as_ref).ok_or_else(|| {
             ConsoleError(StatusCode::SERVICE_UNAVAILABLE, "unavailable", STARTING_REASON.to_owned())
         })
-    }
-}
-
-fn create_router(console: Arc<Console>, token: Token) -> Router {
-    let page = create_page_routes(
-        "Kairn console",
-        include_str!("assets/sections.html"),
-        include_str!("assets/main.js"),
-    );
-    let serve_script = |text: &'static str| get(([(CONTENT_TYPE, JAVASCRIPT)], text));
-    Router::new()
-        .route("/metrics", get(metrics::get_metrics))
-        .route("/v1/overview", get(overview::get_overview))
-        .route("/v1/defaults", get(defaults::list_defaults))
-        .route("/v1/backlog", get(overview::list_backlogs))
-        .route("/v1/batches/{batch_id}/exclusions", get(overview::list_exclusions))
-        .route_layer(middleware::from_fn_with_state(token, require_token))
-        .route("/assets/timelines.js", serve_script(include_str!("assets/timelines.js")))
-        .route("/assets/defaults.js", serve_script(include_str!("assets/defaults.js")))
-        .route("/livez", get(async || "ok\n"))
-        .route("/readyz", get(check_readiness))
-        .with_state(console)
-        .merge(page)
-}
-
-async fn check_readiness(State(console): State<Arc<Console>>) -> (StatusCode, String) {
-    let reason = match console.node.get() {
-        Some(node) => health::find_unready_reason(node),
-        None => Some(STARTING_REASON.to_owned()),
-    };
-    match reason {
-        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
-        None => (StatusCode::OK, "ok\n".to_owned()),
     }
 }

@@ -110,7 +110,7 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
     let cause = format!(
         "{low_count} of {replica_count} replicas have less free disk space than min_free_disk_bytes."
     );
-    if crate::maintenance::lacks_majority_with_space(is_disk_low, &reports, peers.len()) {
+    if crate::peer::lacks_majority_with_space(is_disk_low, &reports, peers.len()) {
         problems.push(Problem::new_outage("disk_full", format!("Every trade is refused: {cause}")));
     } else if low_count > 0 {
         problems.push(Problem::new_warning("disk_low", cause));

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
@@ -11,10 +10,9 @@ use kairn_protocol::Principal;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::Console;
 use crate::node::Node;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RETAINED_SAMPLE_COUNT: usize = 300;
 
 #[derive(Clone, Copy, Serialize)]
@@ -34,7 +32,7 @@ pub(super) struct Samples {
 }
 
 impl Samples {
-    fn record_sample(&mut self, node: &Node) {
+    pub(super) fn record_sample(&mut self, node: &Node) {
         let accepted = (Instant::now(), node.admission_progress.borrow().accepted_trade_count);
         let accepted = node.is_serving.borrow().then_some(accepted);
         let interval = std::mem::replace(&mut self.last_accepted, accepted).zip(accepted);
@@ -68,14 +66,5 @@ impl Samples {
             ack_p50_ms: ack_counts.estimate_quantile_ms(0.5),
             ack_p99_ms: ack_counts.estimate_quantile_ms(0.99),
         });
-    }
-}
-
-pub(super) async fn record_samples(console: Arc<Console>) {
-    loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
-        if let Some(node) = console.node.get() {
-            console.samples.lock().record_sample(node);
-        }
     }
 }

@@ -1,50 +1,15 @@
 //! This replica's signatures of what it computed, and the gathering of a majority's.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kairn_coordinator::attestation::{AttestationTally, Verdict};
-use kairn_protocol::{
-    Attestation, BatchId, Digest, LogIndex, ReplicaId, ReplicaKey, SecretKey, Signature,
-};
-use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use kairn_protocol::{Attestation, Digest, ReplicaId, ReplicaKey};
 
-use super::PeerRequest;
+use super::{PeerRequest, attestation_store::Subject};
 use crate::{ReplicaError, node::Node};
 
-const RETAINED_COUNT: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Subject {
-    Batch(BatchId),
-    Snapshot(LogIndex),
-}
-
-/// The most recent attestations, newest first.
-#[derive(Default)]
-pub(crate) struct Attestations(watch::Sender<VecDeque<(Subject, Digest, Signature)>>);
-
-impl Attestations {
-    pub fn sign(&self, key: &SecretKey, subject: Subject, digest: Digest) {
-        let signature = key.sign(&digest);
-        self.0.send_modify(|attestations| {
-            attestations.push_front((subject, digest, signature));
-            attestations.truncate(RETAINED_COUNT);
-        });
-    }
-
-    pub async fn wait_for(&self, subject: Subject) -> (Digest, Signature) {
-        let mut found = None;
-        crate::node::wait_until(&self.0, |attestations| {
-            found = attestations.iter().find(|(signed, ..)| *signed == subject).copied();
-            found.is_some()
-        })
-        .await;
-        found.map(|(_, digest, signature)| (digest, signature)).expect("the condition found one")
-    }
-}
 
 /// Asks `signers` until a majority has signed one digest, and fails unless it is `own_digest`.
 pub(crate) async fn gather_attestations(

@@ -10,7 +10,7 @@ use kairn_protocol::{Digest, ReplicaId, ReplicaStatus};
 use tokio::time::timeout;
 
 use super::{PeerHealth, PeerRequest};
-use crate::{ReplicaError, backup::is_epoch_pending, node::Node, readiness::get_status};
+use crate::{ReplicaError, backup::is_epoch_pending, node::Node, status::get_status};
 
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -1,6 +1,7 @@
 //! Replica-to-replica traffic apart from consensus: forwarding, attestations, files and health.
 
 mod attestation;
+mod attestation_store;
 mod fork;
 mod growth;
 mod growth_attestation;
@@ -16,12 +17,13 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    attestation::{Attestations, Subject, gather_attestations},
+    attestation::gather_attestations,
+    attestation_store::{Attestations, Subject},
     fork::{check_settled_digest, compare_with_voters},
     growth::{SOLE_VOTER_DELAY, report_growth},
     growth_attestation::exchange_growth_attestations,
     server::create_server,
-    table::PeerTable,
+    table::{PeerTable, lacks_majority_with_space},
 };
 
 pub(crate) mod proto {

@@ -22,8 +22,8 @@ use super::{
 use crate::{
     durability,
     node::Node,
-    readiness,
     service::{find_report, to_invalid_argument, to_unavailable},
+    status::get_status,
 };
 
 /// A read of the archive can take until its timeout, and the stages need the same threads.
@@ -86,7 +86,7 @@ impl PeerService {
         let file_bytes = match request {
             PeerRequest::Health => {
                 return Ok(encode(&PeerHealth {
-                    status: readiness::get_status(node),
+                    status: get_status(node),
                     ack_counts: node.intake.metrics.lock().ack_latency.counts,
                     retired: None,
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),

@@ -422,6 +422,17 @@ impl Peers for PeerTable {
     }
 }
 
+/// Returns whether a disk is nearly full, and the other replicas that answer are no majority. `is_disk_low`
+/// is this replica's state, and `peer_count` includes the peers that have no entry in `reports`.
+pub(crate) fn lacks_majority_with_space(
+    is_disk_low: bool,
+    reports: &[PeerHealth],
+    peer_count: usize,
+) -> bool {
+    let low_count = reports.iter().filter(|it| it.is_disk_low).count() + usize::from(is_disk_low);
+    low_count > 0 && 2 * (reports.len() + 1 - low_count) <= peer_count + 1
+}
+
 #[cfg(test)]
 mod tests {
     use kairn_protocol::Parameters;

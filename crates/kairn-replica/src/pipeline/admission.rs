@@ -9,14 +9,18 @@ use kairn_protocol::{Capability, HistoryEpochId, LogIndex, MemberId, Principal};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::{Prepared, prepare_committed, settlement::Admitted};
+use super::{
+    preparation::{Prepared, prepare_committed},
+    settlement::Admitted,
+};
 use crate::{
     ReplicaError,
-    node::{Node, wait_until},
+    node::Node,
     peer::check_settled_digest,
     relay::deliver_replies,
     snapshot::{self, AdmissionSnapshot, LedgerState},
     stored_format::start_format_3,
+    watch::wait_until,
 };
 
 /// The trades per core that may wait for `Settlement` while it nets a batch.

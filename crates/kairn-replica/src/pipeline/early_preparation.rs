@@ -10,11 +10,7 @@ use kairn_protocol::LogIndex;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::{
-    ReplicaError,
-    node::Node,
-    relay::{PreparedPayload, prepare_payloads},
-};
+use crate::relay::PreparedPayload;
 
 /// These bound the memory of a replica that appends faster than it applies.
 const MAX_ENTRIES: usize = 64;
@@ -26,12 +22,12 @@ pub(crate) struct EarlyPreparation {
 }
 
 pub(crate) struct EarlyEntry {
-    payload: Bytes,
+    pub payload: Bytes,
     /// It is locked while the entry is being prepared.
-    state: Mutex<State>,
+    pub(super) state: Mutex<State>,
 }
 
-enum State {
+pub(super) enum State {
     Waiting,
     Prepared(Box<PreparedPayload>),
     Taken,
@@ -80,20 +76,4 @@ impl fmt::Debug for EarlyPreparation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("EarlyPreparation")
     }
-}
-
-pub(super) async fn prepare_appended_entries(
-    node: Arc<Node>,
-    mut jobs: mpsc::Receiver<Arc<EarlyEntry>>,
-) -> Result<(), ReplicaError> {
-    while let Some(entry) = jobs.recv().await {
-        let mut state = entry.state.lock();
-        // An entry that cannot be decoded is reported if it commits.
-        if matches!(*state, State::Waiting)
-            && let Ok(mut prepared) = prepare_payloads(&node, [&entry.payload[..]].into_iter())
-        {
-            *state = State::Prepared(Box::new(prepared.remove(0)));
-        }
-    }
-    Ok(())
 }

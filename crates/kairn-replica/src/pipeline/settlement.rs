@@ -262,7 +262,7 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
         node.batches.insert_frozen(batch_id, positions_digest, 0);
         publish_calls(node, batch_id);
     }
-    node.snapshots.note_restored(node, settlement.chain().batch_id);
+    node.snapshots.note_restored(settlement.chain().batch_id, &node.attestations, &node.key);
     publish_progress(node, settlement, index);
 }
 

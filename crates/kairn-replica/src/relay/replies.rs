@@ -8,13 +8,16 @@ use kairn_gateway::{Endorsement, Reply, ReplySummary, RowCounts, WaiterKey, deco
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
-    Command, DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Signature,
-    SignedCommand, StreamId,
+    Command, DecodeError, Entry, LogIndex, Outcome, Principal, PublicKey, SignedCommand, StreamId,
 };
 use kairn_signatures::Source;
 use tokio::time::Instant;
 
-use super::get_pair_key;
+use super::{
+    pair_keys::get_pair_key,
+    payload::PreparedPayload,
+    state::{Origin, PreparedOrigins, RelayedReply},
+};
 use crate::node::Node;
 
 /// The entries over which the apply latency is averaged, and the most that one of them counts for.
@@ -22,29 +25,6 @@ const LATENCY_ENTRY_COUNT: u32 = 256;
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(30);
 /// A leader with fewer cores has no time to answer the gateways.
 const MIN_ANSWERING_CORES: usize = 2;
-
-/// The origins of one entry's commands, and from when to when it waited for its preparation.
-#[derive(Clone)]
-pub(super) struct PreparedOrigins {
-    origins: Arc<[Origin]>,
-    start: Instant,
-    end: Instant,
-}
-
-struct Origin {
-    signature: Signature,
-    payload_bytes: u64,
-    /// The stream that is flushed once it has the command.
-    awaited_stream: Option<StreamId>,
-    /// The gateway that sent the command, and the key for which its reply is sealed.
-    route: Option<(GatewayId, PublicKey)>,
-}
-
-pub(crate) struct PreparedPayload {
-    entry: PreparedEntry,
-    /// `None` for a control entry.
-    origins: Option<Arc<[Origin]>>,
-}
 
 impl PreparedPayload {
     /// Lets [`deliver_replies`] route the replies of the committed entry at `index`, which has waited for
@@ -61,13 +41,6 @@ impl PreparedPayload {
         }
         self.entry
     }
-}
-
-pub(crate) struct RelayedReply {
-    pub key: WaiterKey,
-    pub member_key: PublicKey,
-    pub outcome: Outcome,
-    pub summary: ReplySummary,
 }
 
 /// Prepares the payloads of log entries. It verifies every signature, and the tags that a leader of

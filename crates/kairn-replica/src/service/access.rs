@@ -9,9 +9,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::{
+    errors::to_unavailable,
     page_budget::{PageBudget, PageReservation},
-    to_unavailable,
-    trade_status::UnfinishedSearches,
+    unfinished_searches::UnfinishedSearches,
 };
 use crate::node::Node;
 

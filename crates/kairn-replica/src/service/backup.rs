@@ -5,7 +5,11 @@ use kairn_protocol::{decode, encode};
 use kairn_storage::Snapshot;
 use tonic::{Request, Response, Status};
 
-use super::{SettlementService, access::Access, to_invalid_argument, to_unavailable};
+use super::{
+    SettlementService,
+    access::Access,
+    errors::{to_invalid_argument, to_unavailable},
+};
 use crate::{
     backup::{BackupOffer, BackupRequest},
     node::Node,

@@ -20,7 +20,9 @@ use kairn_protocol::Principal;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
-    ResponseStream, SettlementService, access::Access, to_invalid_argument, to_unavailable,
+    ResponseStream, SettlementService,
+    access::Access,
+    errors::{to_invalid_argument, to_unavailable},
 };
 use crate::node::Node;
 

@@ -16,7 +16,7 @@ use kairn_consensus::Peers;
 use tokio::sync::Semaphore;
 use tonic::{Status, service::Routes};
 
-use super::{to_invalid_argument, to_unavailable};
+use super::errors::{to_invalid_argument, to_unavailable};
 use crate::peer::PeerTable;
 
 const CLIENT_PATH_PREFIXES: [&str; 5] = [

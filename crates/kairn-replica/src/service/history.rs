@@ -10,7 +10,7 @@ use kairn_protocol::{
 };
 use tonic::Status;
 
-use super::{ResponseStream, access::Access, page_budget::PAGE_BYTES, to_unavailable};
+use super::{ResponseStream, access::Access, errors::to_unavailable, page_budget::PAGE_BYTES};
 use crate::node::Node;
 
 /// Streams every stream of one settled batch's chunk.

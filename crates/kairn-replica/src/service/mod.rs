@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod checkpoints;
+mod errors;
 mod flush_schedule;
 mod gateway;
 mod guard;
@@ -12,8 +13,9 @@ mod query;
 mod submit;
 mod subscribe;
 mod trade_status;
+mod unfinished_searches;
 
-use std::{fmt::Display, sync::Arc};
+use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use kairn_api::{Caller, proto, read_caller_rules};
@@ -22,7 +24,11 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
-pub(crate) use self::{guard::guard_routes, history::find_report};
+pub(crate) use self::{
+    errors::{to_invalid_argument, to_unavailable},
+    guard::guard_routes,
+    history::find_report,
+};
 use crate::node::Node;
 
 #[derive(Clone)]
@@ -32,15 +38,6 @@ pub(crate) struct SettlementService {
 }
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
-
-pub(crate) fn to_invalid_argument(error: impl Display) -> Status {
-    Status::invalid_argument(error.to_string())
-}
-
-/// Tells the caller to try another replica.
-pub(crate) fn to_unavailable(error: impl Display) -> Status {
-    Status::unavailable(error.to_string())
-}
 
 impl SettlementService {
     pub fn new(node: Arc<Node>) -> Self {

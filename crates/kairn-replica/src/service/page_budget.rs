@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tonic::Status;
 
-use super::to_unavailable;
+use super::errors::to_unavailable;
 
 pub(super) const PAGE_BYTES: usize = 1 << 20;
 /// The page size once half of the budget is used.

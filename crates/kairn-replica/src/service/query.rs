@@ -12,13 +12,16 @@ use kairn_protocol::{
 use tonic::Status;
 
 use super::{
-    access::Access, history, to_invalid_argument, to_unavailable, trade_status::find_trade_status,
+    access::Access,
+    errors::{to_invalid_argument, to_unavailable},
+    history,
+    trade_status::find_trade_status,
 };
-use crate::{durability, node::Node, readiness};
+use crate::{durability, node::Node, status::get_status};
 
 pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer, Status> {
     Ok(match query {
-        Query::Status => Answer::Status(readiness::get_status(&access.node)),
+        Query::Status => Answer::Status(get_status(&access.node)),
         Query::Identity => Answer::Identity(get_identity(access).await?),
         Query::Directory { first_member, first_instrument } => {
             access.synchronize_admission().await?;

@@ -13,9 +13,9 @@ use tonic::Status;
 use super::{
     ResponseStream,
     access::Access,
+    errors::to_unavailable,
     flush_schedule::{FlushSchedule, MAX_FLUSH_INTERVAL},
     history::read_page,
-    to_unavailable,
 };
 use crate::node::Node;
 

@@ -4,36 +4,17 @@
 //! from both ends, in short steps between which other reads get their turn. It continues where an
 //! earlier attempt has timed out.
 
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 use kairn_protocol::{BatchId, BatchReport, Capability, MemberId, TradeNumber, TradeStatus};
-use parking_lot::Mutex;
 use tonic::Status;
 
-use super::{access::Access, history, to_unavailable};
+use super::{access::Access, errors::to_unavailable, history};
 use crate::node::Node;
 
 /// A step ends after this many batches from each end, or this many bytes of statements.
 const MAX_STEP_BATCHES: usize = 32;
 const MAX_STEP_BYTES: usize = 256 << 10;
-const MAX_UNFINISHED_SEARCHES: usize = 64;
-
-/// One principal's latest searches that have taken more than a step, with the batches that remain.
-#[derive(Default)]
-pub(super) struct UnfinishedSearches(Mutex<VecDeque<(TradeNumber, Range<u64>)>>);
-
-impl UnfinishedSearches {
-    fn get_batches(&self, number: TradeNumber) -> Option<Range<u64>> {
-        self.0.lock().iter().find(|search| search.0 == number).map(|search| search.1.clone())
-    }
-
-    fn store_batches(&self, number: TradeNumber, batches: Range<u64>) {
-        let mut searches = self.0.lock();
-        searches.retain(|search| search.0 != number);
-        searches.truncate(MAX_UNFINISHED_SEARCHES - 1);
-        searches.push_front((number, batches));
-    }
-}
 
 /// `party` is the trade's buyer or seller. `Settlement` must have seen the trade.
 pub(super) async fn find_trade_status(

@@ -7,8 +7,9 @@ use kairn_protocol::{BatchId, encode};
 use kairn_storage::Snapshot;
 
 use super::{
-    AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot,
+    Metadata, describe_snapshot,
     pages::{PageCache, SnapshotPageWriter},
+    state::{AdmissionSnapshot, compute_snapshot_digest},
 };
 use crate::{
     ReplicaError,

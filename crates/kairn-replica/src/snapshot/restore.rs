@@ -18,7 +18,7 @@ use kairn_storage::{
 };
 use parking_lot::Mutex;
 
-use super::{compute_snapshot_digest, decode_metadata, pages::SnapshotPageReader};
+use super::{decode_metadata, pages::SnapshotPageReader, state::compute_snapshot_digest};
 use crate::{
     ReplicaConfig, ReplicaError, Tuning,
     node::Node,

@@ -19,11 +19,12 @@ use kairn_protocol::{
 use rayon::prelude::*;
 
 use super::{
-    ReplayError, ReplayOptions, ReplayProgress,
     commands::{
         build_instruction, build_row_group, build_terms_row, build_unsigned, encode_payload,
     },
+    error::ReplayError,
     matches::build_match_row,
+    options::{ReplayOptions, ReplayProgress},
     output::{AnsweredWindow, Output},
     planner::{FundingAnswer, PlannedInstruction, PlannedMatches, Step},
     set_up::{TRADE_DATE, build_genesis, compute_close_time_ms, derive_key},

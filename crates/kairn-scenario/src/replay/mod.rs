@@ -9,8 +9,10 @@
 //! ```
 
 mod commands;
+mod error;
 mod executor;
 mod matches;
+mod options;
 mod output;
 mod planner;
 mod set_up;
@@ -19,23 +21,22 @@ mod windows;
 
 use std::{
     path::Path,
-    sync::{
-        Mutex,
-        atomic::Ordering::Relaxed,
-        mpsc::{SyncSender, sync_channel},
-    },
+    sync::{Mutex, atomic::Ordering::Relaxed, mpsc::sync_channel},
     thread::{self, ScopedJoinHandle},
 };
 
 use executor::Executor;
-use kairn_ledger::{Diverged, InvalidGenesis};
-use kairn_protocol::{BatchId, Capability, Deferral, Outcome, Rules};
 use output::Output;
 use planner::Planner;
 
+use self::options::{FIRST_REPLAY_RULES, LAST_REPLAY_RULES};
+pub use self::{
+    error::ReplayError,
+    options::{ReplayOptions, ReplayProgress},
+};
 use crate::{
-    AckWriter, CollectError, InputError, OutputError, ResultCollector, Scenario, ScenarioRow,
-    TradeReader, TradeTotals, prepare_output_directory,
+    AckWriter, InputError, ResultCollector, Scenario, ScenarioRow, TradeReader, TradeTotals,
+    prepare_output_directory,
     results::{BatchTable, remove_detail_files},
     write_report,
 };
@@ -44,54 +45,6 @@ use crate::{
 const JOB_QUEUE_LENGTH: usize = 6;
 /// The capacity of the other queues: enough windows to keep reading while a peak batch settles.
 const QUEUE_LENGTH: usize = 16;
-
-/// The first rules that have every action of a scenario.
-const FIRST_REPLAY_RULES: Rules = Capability::IdInstructions.first_rules();
-/// The last rules that the ledger implements, even if no network can activate them.
-const LAST_REPLAY_RULES: Rules = Capability::EligibleTrades.first_rules();
-
-#[derive(Debug, thiserror::Error)]
-pub enum ReplayError {
-    #[error(transparent)]
-    Input(#[from] InputError),
-    #[error(transparent)]
-    Output(#[from] OutputError),
-    #[error(transparent)]
-    Collect(#[from] CollectError),
-    #[error("scenario.toml: {0}")]
-    Settings(#[from] InvalidGenesis),
-    #[error(transparent)]
-    Diverged(#[from] Diverged),
-    #[error("the ledger did not apply {operation}: {outcome:?}")]
-    NotApplied { operation: &'static str, outcome: Outcome },
-    #[error("the ledger deferred a row: {0}")]
-    Deferred(Deferral),
-    #[error(
-        "cannot replay rules {0}: expected a version from {FIRST_REPLAY_RULES} to {LAST_REPLAY_RULES}"
-    )]
-    UnsupportedRules(Rules),
-    /// Another stage failed, and its own error gives the cause.
-    #[error("a stage of the replay stopped")]
-    StageStopped,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReplayProgress {
-    /// The part of `trades.csv` that has been read, if the rows come from a file.
-    pub byte_offset: u64,
-    pub row_count: u64,
-    pub rejected_count: u64,
-    pub last_settled: BatchId,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct ReplayOptions {
-    pub rules: Rules,
-    pub is_readmission_enabled: bool,
-    /// Whether to write only `batches.csv` and `report.json`, and to read no rows during a close. No
-    /// other work then competes with the one that `close_us` measures.
-    pub writes_only_batches: bool,
-}
 
 /// Replays the scenario in `scenario_directory`. `report.json` is written last, and only on success.
 pub fn replay_scenario(
@@ -165,10 +118,6 @@ pub fn replay_rows(
     })?;
     write_report(output_directory, &totals)?;
     Ok(totals)
-}
-
-fn send_to_stage<T>(sender: &SyncSender<T>, message: T) -> Result<(), ReplayError> {
-    sender.send(message).map_err(|_| ReplayError::StageStopped)
 }
 
 fn join_thread<T>(thread: ScopedJoinHandle<T>) -> T {

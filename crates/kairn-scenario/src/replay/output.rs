@@ -10,7 +10,10 @@ use kairn_protocol::{
     TradeAck, decode,
 };
 
-use super::{ReplayError, send_to_stage, windows::Window};
+use super::{
+    error::{ReplayError, send_to_stage},
+    windows::Window,
+};
 use crate::{
     AckWriter, CollectError, OutputError, ResultCollector, TradeRecordRow, TradeTotals, jobs::Job,
     results::BatchTable,

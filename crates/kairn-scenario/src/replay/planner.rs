@@ -18,9 +18,8 @@ use kairn_protocol::{
 };
 
 use super::{
-    ReplayError,
     commands::{build_unsigned, encode_payload},
-    send_to_stage,
+    error::{ReplayError, send_to_stage},
     set_up::iter_set_up_commands,
     windows::{BatchPart, Phase, Window, WindowMessage},
 };

@@ -7,7 +7,7 @@ use kairn_protocol::{
 };
 use rayon::prelude::*;
 
-use super::ReplayOptions;
+use super::options::ReplayOptions;
 use crate::Scenario;
 
 /// The date of every trade, on which the virtual clock starts.

@@ -9,7 +9,11 @@ use hashbrown::HashTable;
 use kairn_ledger::PreparedEntry;
 use kairn_protocol::{TradeDate, TradeKey, TradeRecord};
 
-use super::{ReplayError, planner::Step, send_to_stage, set_up::TRADE_DATE};
+use super::{
+    error::{ReplayError, send_to_stage},
+    planner::Step,
+    set_up::TRADE_DATE,
+};
 use crate::jobs::Job;
 
 /// Growth copies one table at a time, and reuses the memory that the last one left.

@@ -9,10 +9,9 @@ use kairn_protocol::{
 };
 
 use super::{
-    ReplayError,
     commands::{build_group, encode_payload},
+    error::{ReplayError, send_to_stage},
     matches::FirstSubmissions,
-    send_to_stage,
 };
 use crate::{
     InputError, Scenario, ScenarioEvent, ScenarioRow, ScheduledInstruction, ScheduledTrade,

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
     BatchCounts, BatchId, BatchReport, BatchTimings, Capability, CertifiedStatement, Command,
-    DecodeError, Event, FundingCall, LogIndex, MemberId, Outcome, Principal, Receipt,
-    RecordedCommand, Rules, StatementError, StreamId, Trade, TradeId, TradeNumber,
+    Event, FundingCall, LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, Rules,
+    StreamId, Trade, TradeId,
 };
 use rayon::prelude::*;
 
@@ -15,26 +15,13 @@ use super::{
     balances::Balances,
     batch_rows::{write_exclusions, write_positions, write_transfers},
     carried::CarriedPositions,
+    error::CollectError,
     names::Names,
     outcomes::OutcomeWriter,
     prepare_output_directory,
     waiting::WaitingTrades,
 };
 use crate::Scenario;
-
-#[derive(Debug, thiserror::Error)]
-pub enum CollectError {
-    #[error(transparent)]
-    Output(#[from] OutputError),
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error(transparent)]
-    Statement(#[from] StatementError),
-    #[error("a statement lists trade {0}, which is not an unsettled trade of any submitter")]
-    UnknownTrade(TradeNumber),
-    #[error("a funding call of batch {0} differs from the net of the trades that it carries")]
-    CarriedMismatch(BatchId),
-}
 
 /// What has arrived of a batch that is not yet written.
 #[derive(Default)]

@@ -7,6 +7,7 @@ mod batch_rows;
 mod batch_table;
 mod carried;
 mod collector;
+mod error;
 mod names;
 mod outcomes;
 mod waiting;
@@ -14,9 +15,10 @@ mod writer;
 
 use std::{io, path::Path};
 
+pub use self::error::CollectError;
 pub use acks::AckWriter;
 pub(crate) use batch_table::BatchTable;
-pub use collector::{CollectError, ResultCollector};
+pub use collector::ResultCollector;
 use kairn_protocol::{BatchView, ReplicaId};
 pub(crate) use names::Names;
 pub use outcomes::TradeTotals;

@@ -13,16 +13,15 @@ use std::{
     time::Duration,
 };
 
-use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
     archive_owner::Archive,
     call_pool::{Mount, has_io_kind},
-    catalog::{Catalog, Location, build_missing_error, to_range},
-    check::list_directory,
+    catalog::{Catalog, Location, build_missing_error},
     chunk::{Chunk, get_chunk_path},
+    files::{list_directory, preserve_file, to_range},
 };
 use crate::{
     Result, StorageError,
@@ -277,18 +276,5 @@ impl Catalog {
         )?;
         self.contents.lock().get_listing(Location::Archive).remove(to_range(batch_id));
         Ok(())
-    }
-}
-
-/// Renames `path`, if it exists, to a unique name that ends in `suffix`.
-pub(super) fn preserve_file(
-    environment: &Environment,
-    path: &Path,
-    suffix: &str,
-) -> io::Result<()> {
-    let extension = format!("{:016x}.{suffix}", environment.generate_u64());
-    match environment.file_system.rename_file(path, &path.with_added_extension(extension)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
     }
 }

@@ -13,9 +13,9 @@ use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 
 use super::{
-    HistoryOptions,
     call_pool::{CallPool, has_io_kind},
     chunk::{Chunk, get_chunk_path},
+    options::HistoryOptions,
 };
 use crate::{Format, Result, StorageError, files::TemporaryFile, read_value, write_value};
 

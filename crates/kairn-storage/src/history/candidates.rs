@@ -10,10 +10,10 @@ use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
-    archive::preserve_file,
     call_pool::has_io_kind,
-    catalog::{Catalog, Contents, Location, Tier, to_range},
+    catalog::{Catalog, Contents, Location, Tier},
     chunk::Chunk,
+    files::{preserve_file, to_range},
 };
 use crate::Result;
 

@@ -18,12 +18,11 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::{
-    HistoryOptions,
-    archive::preserve_file,
     archive_owner::Archive,
     call_pool::has_io_kind,
-    check::list_directory,
     chunk::{Chunk, ChunkHeader, get_chunk_path},
+    files::{list_directory, preserve_file, to_range},
+    options::HistoryOptions,
     records::{ChunkRecord, RecordFile},
 };
 use crate::{
@@ -140,10 +139,6 @@ impl Contents {
             );
         }
     }
-}
-
-pub(super) fn to_range(batch_id: BatchId) -> Range<u64> {
-    batch_id.0..batch_id.0 + 1
 }
 
 pub(super) struct Catalog {

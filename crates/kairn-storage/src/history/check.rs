@@ -1,32 +1,13 @@
 //! Compares the catalog with the directories, which can change without any read noticing.
 
-use std::{io, path::Path};
-
-use kairn_platform::Environment;
 use kairn_protocol::BatchId;
-use rangemap::RangeSet;
 
 use super::{
-    archive::preserve_file,
-    call_pool::has_io_kind,
-    catalog::{Catalog, Location, Tier, to_range},
-    chunk::{Chunk, list_batches},
+    catalog::{Catalog, Location, Tier},
+    chunk::Chunk,
+    files::{list_directory, preserve_file, to_range},
 };
 use crate::Result;
-
-/// Returns the batches that have a file with `extension`. An absent `directory` has none.
-pub(super) fn list_directory(
-    environment: &Environment,
-    directory: &Path,
-    extension: &str,
-) -> Result<RangeSet<u64>> {
-    match list_batches(environment, directory, extension) {
-        Err(error) if has_io_kind(&error, io::ErrorKind::NotFound) => Ok(RangeSet::new()),
-        batch_ids => {
-            Ok(batch_ids?.into_iter().filter(|it| it.0 < u64::MAX).map(to_range).collect())
-        }
-    }
-}
 
 impl Catalog {
     /// A directory that cannot be listed counts as empty, and its error is returned.

@@ -6,9 +6,9 @@ use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 
 use super::{
-    archive::preserve_file,
     catalog::{Catalog, Location},
     chunk::{Chunk, get_chunk_path},
+    files::preserve_file,
 };
 use crate::{
     Result, StorageError,

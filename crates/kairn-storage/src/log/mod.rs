@@ -8,6 +8,8 @@
 //! A marker is not itself synced. Damage to the last synced group, together with a power loss
 //! right after that sync, therefore looks like a torn tail.
 
+mod limits;
+mod packed_ids;
 mod packed_record;
 mod packed_rows;
 mod recovery;
@@ -32,12 +34,12 @@ use segment::{Segment, SegmentFile, get_segment_path};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::limits::MAX_RECORD_BYTES;
 use crate::{Format, Result, StorageError, error::FailureLatch, write_value};
 
 const START_FORMAT: Format = Format { magic: *b"KAIRNLST", version: 1 };
 const START_FILE_NAME: &str = "start";
 const NEW_SEGMENT_FILE_NAME: &str = "segment.tmp";
-const MAX_RECORD_BYTES: usize = 1 << 30;
 /// Writing this many zeros adds about 0.7 ms to one sync.
 const MAX_PREWRITTEN_BYTES: u64 = 256 << 10;
 /// For larger appends, writing every byte twice would cost more than it saves.

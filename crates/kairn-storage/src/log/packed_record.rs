@@ -5,16 +5,20 @@
 //! fields of its rows unchanged. Rows that fit no alphabet stay in a literal. That is format 2, and
 //! [`super::packed_rows`] has format 3.
 
-use std::{ops::Range, sync::LazyLock};
+use std::ops::Range;
 
 use kairn_protocol::{Principal, Signature, decode_next, limits::MAX_TRADE_ID_BYTES};
 
-use super::{MAX_RECORD_BYTES, packed_rows};
+use super::{
+    limits::MAX_RECORD_BYTES,
+    packed_ids::{ALPHABETS, ENCODERS, measure_numbers},
+    packed_rows,
+};
 use crate::{
-    id_codec::{IdDecoder, IdEncoder},
+    id_codec::IdDecoder,
     packing::{
-        BitReader, BitWriter, get_offset, measure_two_varints, read_bytes, read_varint,
-        write_bytes, write_truncated, write_varint,
+        BitReader, BitWriter, get_offset, read_bytes, read_varint, write_bytes, write_truncated,
+        write_varint,
     },
     trade_rows::parse_trade_group,
 };
@@ -23,14 +27,6 @@ use crate::{
 const COMMANDS_TAG: u32 = 0;
 /// A sync writes whole pages, so packing a shorter record would seldom save one.
 const MIN_RECORD_BYTES: usize = 24 << 10;
-/// Four characters take 21 bits in the first, which covers ISO 23897, and 24 in the second.
-pub(super) const ALPHABETS: [&[u8]; 2] = [
-    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_",
-    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_abcdefghijklmnopqrstuvwxyz",
-];
-
-pub(super) static ENCODERS: LazyLock<[IdEncoder; 2]> =
-    LazyLock::new(|| ALPHABETS.map(IdEncoder::new));
 
 /// Returns the part of a record that starts with an encoded [`kairn_protocol::Entry`].
 pub type EntryLocator = fn(&[u8]) -> Option<&[u8]>;
@@ -53,14 +49,6 @@ fn iter_groups(record: &[u8], mut entry: &[u8]) -> impl Iterator<Item = Range<us
     });
     let groups = payloads.filter_map(parse_trade_group);
     groups.map(|it| get_offset(record, it.rows)..get_offset(record, it.rows) + it.rows.len())
-}
-
-/// Returns the first 16 bytes of `input`, and the length of the four varints that they start with.
-#[inline(always)]
-pub(super) fn measure_numbers(input: &[u8]) -> Option<(&[u8; 16], usize)> {
-    let bytes = input.first_chunk()?;
-    let length = measure_two_varints(bytes)?;
-    Some((bytes, length + measure_two_varints(&bytes[length..])?))
 }
 
 #[derive(Clone, Copy, Default)]

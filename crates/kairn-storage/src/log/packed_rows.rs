@@ -19,8 +19,8 @@ use kairn_protocol::{MatchDigest, limits::MAX_TRADE_ID_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    MAX_RECORD_BYTES,
-    packed_record::{ALPHABETS, ENCODERS, measure_numbers},
+    limits::MAX_RECORD_BYTES,
+    packed_ids::{ALPHABETS, ENCODERS, measure_numbers},
 };
 use crate::{
     id_codec::{IdBuffer, IdDecoder},

@@ -12,8 +12,7 @@ use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeNumber, TradeRecor
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::{
-    PREFETCH_KEYS,
-    entry::{Entry, KeyHash, Layout, decode_key, decode_record, encode_entry},
+    entry::{Entry, KeyHash, Layout, PREFETCH_KEYS, decode_key, decode_record, encode_entry},
     file::{Delta, Header, Run},
     locator::Locator,
     memtable::{Memtable, SharedMemtable},

@@ -7,6 +7,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(super) const ENTRY_BYTES: usize = 36;
 const FINGERPRINT_BITS: u32 = 24;
 
+/// The number of keys whose cache misses are overlapped.
+pub(super) const PREFETCH_KEYS: usize = 64;
+
 /// A key and its record, little-endian.
 pub(super) type Entry = [u8; ENTRY_BYTES];
 

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     block::RowFormat,
-    entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record},
+    entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, PREFETCH_KEYS, decode_key, decode_record},
     retained::RetainedEntries,
 };
 use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
@@ -193,7 +193,7 @@ impl Run {
         for range in ranges {
             block_entries.clear();
             block_entries.extend(iter_entries(range.clone()));
-            for entry in iter_entries(range.end..sorted.len()).take(super::PREFETCH_KEYS) {
+            for entry in iter_entries(range.end..sorted.len()).take(PREFETCH_KEYS) {
                 [0, entry.len() - 1].into_iter().for_each(|offset| prefetch_line(entry, offset));
             }
             encode_block(&block_entries, &mut block);

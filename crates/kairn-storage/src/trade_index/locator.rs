@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use kairn_protocol::prefetch_line;
 
-use super::entry::{Fingerprint, KeyHash, Layout};
+use super::entry::{Fingerprint, KeyHash, Layout, PREFETCH_KEYS};
 use crate::packing::count_bits;
 
 const FIRST_BUCKET_COUNT: usize = 256;
@@ -214,7 +214,7 @@ impl Locator {
             let shard = &self.shards[layout.get_shard(*hash)];
             prefetch_line(&shard.buckets[shard.split_fingerprint(hash.get_fingerprint()).0..], 0);
         }
-        let mut buckets: [&[u16]; _] = [&[]; super::PREFETCH_KEYS];
+        let mut buckets: [&[u16]; _] = [&[]; PREFETCH_KEYS];
         for (tags, hash) in buckets.iter_mut().zip(hashes) {
             let shard = &self.shards[layout.get_shard(*hash)];
             *tags = &shard.tags[shard.get_slots(shard.split_fingerprint(hash.get_fingerprint()).0)];

@@ -9,7 +9,7 @@ use kairn_protocol::{TradeDate, TradeKey, TradeRecord, prefetch_line, prefetch_v
 use parking_lot::RwLock;
 
 use super::{
-    entry::{Entry, KeyHash, Layout, decode_key, decode_record},
+    entry::{Entry, KeyHash, Layout, PREFETCH_KEYS, decode_key, decode_record},
     spare::SpareBuffers,
 };
 
@@ -79,7 +79,7 @@ impl Memtable {
         mut visit: impl FnMut(usize, TradeRecord),
     ) {
         self.prefetch(hashes);
-        let (mut candidates, mut candidate_count) = ([0; super::PREFETCH_KEYS], 0);
+        let (mut candidates, mut candidate_count) = ([0; PREFETCH_KEYS], 0);
         for (index, hash) in hashes.iter().enumerate() {
             if let Some(position) = self.iter_positions(*hash).next() {
                 prefetch_value(&self.entries[position]);
@@ -133,9 +133,9 @@ impl Memtable {
     }
 
     fn fill_slots(&mut self, first_position: usize) {
-        let mut hashes = [KeyHash::default(); super::PREFETCH_KEYS];
+        let mut hashes = [KeyHash::default(); PREFETCH_KEYS];
         for start in (first_position..self.entries.len()).step_by(hashes.len()) {
-            let hashes = &mut hashes[..super::PREFETCH_KEYS.min(self.entries.len() - start)];
+            let hashes = &mut hashes[..PREFETCH_KEYS.min(self.entries.len() - start)];
             for (hash, entry) in hashes.iter_mut().zip(&self.entries[start..]) {
                 *hash = self.layout.hash_key(decode_key(entry));
             }
@@ -168,5 +168,16 @@ impl Memtable {
             index = (index + 1) & (self.slots.len() - 1);
         }
         self.slots[index] = (hash.0 as u32) << POSITION_BITS | (position as u32 + 1);
+    }
+}
+
+impl SpareBuffers {
+    /// Keeps the buffer of a full memtable, unless it is still in use.
+    pub(super) fn recycle_memtable(&self, memtable: SharedMemtable) {
+        let memtable = Arc::into_inner(memtable).map(RwLock::into_inner);
+        if let Some(memtable) = memtable.filter(|it| it.count_free_entries() == 0) {
+            let previous = std::mem::replace(&mut *self.entries.lock(), memtable.entries);
+            drop(previous);
+        }
     }
 }

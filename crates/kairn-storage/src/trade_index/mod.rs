@@ -39,8 +39,6 @@ use crate::{
     error::FailureLatch,
 };
 
-/// The number of keys whose cache misses are overlapped.
-const PREFETCH_KEYS: usize = 64;
 /// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
 const MAX_FULL_MEMTABLES: usize = 8;
 const MAX_LOAD_THREADS: usize = 16;

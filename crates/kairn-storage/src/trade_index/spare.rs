@@ -3,21 +3,18 @@
 //! Random insertions into a fresh table fault in all its pages at once. On a virtual machine that
 //! stalled the inserting thread for tens of milliseconds; see `journal/deduplication.md`.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
-use super::{entry::Entry, memtable::SharedMemtable};
+use super::entry::Entry;
 
 #[derive(Default)]
 pub(super) struct SpareBuffers {
     /// 0 until a memtable is large enough to need a spare table soon.
     requested_slot_count: AtomicUsize,
     slots: Mutex<Vec<u32>>,
-    entries: Mutex<Vec<Entry>>,
+    pub entries: Mutex<Vec<Entry>>,
 }
 
 impl SpareBuffers {
@@ -49,14 +46,5 @@ impl SpareBuffers {
         entries.clear();
         entries.reserve_exact(entry_count);
         entries
-    }
-
-    /// Keeps the buffer of a full memtable, unless it is still in use.
-    pub(super) fn recycle_memtable(&self, memtable: SharedMemtable) {
-        let memtable = Arc::into_inner(memtable).map(RwLock::into_inner);
-        if let Some(memtable) = memtable.filter(|it| it.count_free_entries() == 0) {
-            let previous = std::mem::replace(&mut *self.entries.lock(), memtable.entries);
-            drop(previous);
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! `kairn status`: asks every replica for its own state.
 
 mod format;
+mod network;
 
 use std::time::Duration;
 
@@ -9,13 +10,14 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, BatchId, BusinessStatus, Capability, GatewayView, HistoryCopies, HistoryEpoch,
-    NetworkId, NetworkView, Problem, Query, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus,
-    Rules, ScheduleSlip, StorageStatus,
+    Answer, Capability, HistoryCopies, NetworkView, Problem, Query, ReplicaId, ReplicaInfo, Rules,
 };
-use serde::Serialize;
 
-use self::format::{format_batches, format_status};
+pub use self::network::{NetworkStatus, ReplicaEntry};
+use self::{
+    format::{format_batches, format_status},
+    network::{PendingRules, rank_status},
+};
 use super::operator::{gateways::list_gateways, rules::find_last_activation};
 use crate::{
     output::{Output, format_list},
@@ -31,69 +33,6 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 pub struct StatusArgs {
     #[command(flatten)]
     session: SessionArgs,
-}
-
-#[derive(Serialize)]
-pub struct NetworkStatus {
-    network_id: NetworkId,
-    /// Whether a majority of the replicas takes commands.
-    is_available: bool,
-    /// This and the next three are `None` if no replica has reported them.
-    rules_version: Option<u32>,
-    is_paused: Option<bool>,
-    history_epoch: Option<HistoryEpoch>,
-    history_copies: Option<HistoryCopies>,
-    /// `None` without a calendar.
-    business_day: Option<BusinessStatus>,
-    /// An accepted activation whose first batch has not frozen.
-    pending_rules: Option<PendingRules>,
-    /// The most that any replica has seen since it started.
-    schedule_slip: Option<ScheduleSlip>,
-    /// Outages first.
-    pub problems: Vec<Problem>,
-    pub replicas: Vec<ReplicaEntry>,
-    gateways: Vec<GatewayView>,
-}
-
-#[derive(Serialize)]
-struct PendingRules {
-    version: u32,
-    first_batch: BatchId,
-}
-
-#[derive(Default, Serialize)]
-pub struct ReplicaEntry {
-    pub id: ReplicaId,
-    pub address: String,
-    pub status: Option<ReplicaStatus>,
-    pub storage: Option<StorageStatus>,
-    #[serde(skip)]
-    network: Option<NetworkView>,
-    #[serde(skip)]
-    business_day: Option<BusinessStatus>,
-    #[serde(skip)]
-    problems: Vec<Problem>,
-    #[serde(skip)]
-    slip: Option<ScheduleSlip>,
-    error: Option<String>,
-    /// Whether it has refused the network or the key.
-    #[serde(skip)]
-    is_refusing: bool,
-}
-
-impl NetworkStatus {
-    /// Returns whether a replica answers, but does not say which history it has.
-    fn has_uncounted_replica(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.status.is_some() && replica.storage.is_none())
-    }
-}
-
-impl ReplicaEntry {
-    /// Returns whether the replica takes commands, which it does before its history is complete.
-    pub fn is_caught_up(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| status.is_serving)
-            || self.storage.as_ref().is_some_and(|storage| storage.is_caught_up)
-    }
 }
 
 pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
@@ -178,12 +117,6 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
         replicas,
         gateways,
     }
-}
-
-/// The newest state ranks highest. A replica that missed a restore can have the highest index, and
-/// after a wrong clock the highest term, but then does not rejoin.
-fn rank_status(status: &ReplicaStatus) -> impl Ord + use<> {
-    (status.role != ReplicaRole::Rejoining, status.term, status.applied_index)
 }
 
 /// An added replica counts only once it votes.
@@ -277,6 +210,8 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
 
 #[cfg(test)]
 mod tests {
+    use kairn_protocol::ReplicaRole;
+    use kairn_protocol::ReplicaStatus;
     use kairn_protocol::{Digest, PipelineState};
 
     use super::*;

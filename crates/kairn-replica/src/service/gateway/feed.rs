@@ -22,7 +22,8 @@ use crate::{
     service::{
         ResponseStream,
         access::{Access, CallLimits},
-        subscribe, to_invalid_argument,
+        errors::to_invalid_argument,
+        subscribe,
     },
 };
 

@@ -28,7 +28,11 @@ use crate::{
         LinkHandle, RelayedReply, compute_bundle_interval, get_intake_conditions, get_pair_key,
         should_answer_all_gateways,
     },
-    service::{ResponseStream, access::Access, to_invalid_argument, to_unavailable},
+    service::{
+        ResponseStream,
+        access::Access,
+        errors::{to_invalid_argument, to_unavailable},
+    },
 };
 
 /// The entries whose replies may wait for the gateway to read them.

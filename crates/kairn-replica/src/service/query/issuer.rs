@@ -8,7 +8,7 @@ use tonic::Status;
 
 use crate::{
     node::Node,
-    service::{access::Access, history::read_page, to_unavailable},
+    service::{access::Access, errors::to_unavailable, history::read_page},
 };
 
 /// About how much of the network stream one query reads.

@@ -9,7 +9,7 @@ use tonic::Status;
 
 use crate::{
     relay::get_hop_stats,
-    service::{access::Access, to_invalid_argument},
+    service::{access::Access, errors::to_invalid_argument},
 };
 
 pub(super) fn get_timeline(access: &Access, batch_id: BatchId) -> Result<Answer, Status> {

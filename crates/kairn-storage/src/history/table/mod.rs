@@ -7,6 +7,7 @@
 //! trades that one band submitted to another, so a member's trades are in one row and one column of
 //! tiles. `docs/storage.md` has the layout, and `journal/history-layout.md` the alternatives.
 
+mod group;
 mod match_notice;
 mod pack;
 mod prefix;

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Directory, MAX_DATE_AND_VARIANT_BITS, RowVariant, Run, count_variant_bits, get_member_bits,
+    group::TableGroup,
     has_row_groups,
     prefix::{find_common_prefixes, find_frequent_prefixes, strip_prefix},
     row_format::{MAX_BODY_BYTES, Row, RowEncoder, RowStatistics},
@@ -27,14 +28,6 @@ use crate::{
 const TILE_TRADES: usize = 128;
 /// A pass loads the group that is this many ahead.
 const PREFETCH_GROUPS: usize = 2;
-
-#[derive(Clone, Copy)]
-pub(super) struct TableGroup<'a> {
-    pub span: &'a Span,
-    pub group: &'a Group,
-    /// Within the table.
-    first_ordinal: u32,
-}
 
 fn list_groups(spans: &[Arc<Span>]) -> Vec<TableGroup<'_>> {
     let (mut groups, mut trade_count) = (Vec::new(), 0);

@@ -1,6 +1,6 @@
 //! The prefix of each member's trade ids, which a table stores once.
 
-use super::pack::TableGroup;
+use super::group::TableGroup;
 use crate::history::group::AcceptedRow;
 
 /// If the ids of a member share fewer characters, a table of format 3 looks for a prefix that most have.

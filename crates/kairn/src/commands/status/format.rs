@@ -2,7 +2,7 @@
 
 use kairn_protocol::{BusinessStatus, GatewayStatus, GatewayView, HistoryCopies, ReplicaStatus};
 
-use super::{NetworkStatus, ReplicaEntry, rank_status};
+use super::network::{NetworkStatus, ReplicaEntry, rank_status};
 use crate::output::{
     format_fields, format_flag, format_optional, format_problem, format_table, format_time,
 };

@@ -1,7 +1,5 @@
 //! What `status` and the commands that change the replicas count.
 
-use std::process::Stdio;
-
 use crate::fixture::*;
 
 fn start_replicas(replica_count: usize) -> Workspace {
