@@ -8,7 +8,11 @@ use std::{
 
 use kairn_member_api::{ApiClient, ApiClientError};
 use kairn_platform::Environment;
+use kairn_protocol::TradeDate;
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+
+use crate::BusinessDate;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -36,12 +40,18 @@ pub struct ChannelContext {
     /// The configured ids of the member's account.
     pub accounts: Vec<String>,
     pub environment: Environment,
+    /// From the node's last status.
+    pub business_date: Arc<Mutex<BusinessDate>>,
     /// The channel's own directory. It exists, and no other process uses it.
     pub data_directory: PathBuf,
     pub metrics: Arc<ChannelMetrics>,
 }
 
 impl ChannelContext {
+    pub fn get_today(&self) -> TradeDate {
+        self.business_date.lock().get_today(self.environment.get_time_ms())
+    }
+
     /// Repeats `request`, which must be idempotent, until it succeeds or the node finds it invalid.
     pub async fn retry_request<T, F: Future<Output = Result<T, ApiClientError>>>(
         &self,

@@ -159,7 +159,7 @@ async fn cancel_trades(
         }
     }
     let mut outcomes = Vec::with_capacity(lookups.len());
-    for (lookup, cancellation) in lookups.into_iter().zip(cancellations) {
+    for lookup in lookups {
         let trade = match lookup {
             Ok(trade) => trade,
             Err(outcome) => {
@@ -172,7 +172,7 @@ async fn cancel_trades(
             None => Outcome::CancellationRecorded { trade_number: trade.trade_number.0 },
             Some(reason) => {
                 let details = client.get_trade(&key.0, key.1.as_deref()).await?;
-                explain_failure(&details, cancellation, own_bic, reason)
+                explain_failure(client, details, reason).await?
             }
         });
     }
@@ -180,17 +180,43 @@ async fn cancel_trades(
 }
 
 /// The API also reports a failure for a trade whose cancellation is complete, or is being booked.
-fn explain_failure(
-    details: &TradeDetails,
-    cancellation: &Cancellation,
-    own_bic: &str,
+/// A split trade has the outcome of the children that have not settled.
+async fn explain_failure(
+    client: &ApiClient,
+    details: TradeDetails,
     reason: &str,
-) -> Outcome {
-    let is_recorded = details.pending.as_ref().is_some_and(|it| it.is_cancel_requested);
-    find_final_outcome(details, cancellation, own_bic).unwrap_or_else(|| match is_recorded {
-        true => Outcome::CancellationRecorded { trade_number: details.trade_number.0 },
-        false => create_rejection(Code::Settling, reason),
-    })
+) -> Result<Outcome, ApiClientError> {
+    let trade_number = details.trade_number.0;
+    let (mut trades, mut outcome) = (vec![details], create_settled_rejection());
+    while let Some(trade) = trades.pop() {
+        let is_requested = trade.pending.is_some_and(|it| it.is_cancel_requested);
+        match trade.status {
+            TradeState::Split if !trade.children.is_empty() => {
+                for child_id in &trade.children {
+                    match client.get_trade(child_id, Some(&trade.trade_date)).await {
+                        // A child that has long been final can leave the books before its sibling.
+                        Err(ApiClientError::Response { status: 404, .. }) => {}
+                        child => trades.push(child?),
+                    }
+                }
+            }
+            TradeState::Pending if is_requested => {
+                outcome = Outcome::CancellationRecorded { trade_number }
+            }
+            TradeState::Cancelled if matches!(outcome, Outcome::Rejected(_)) => {
+                outcome = Outcome::Cancelled { trade_number }
+            }
+            TradeState::Cancelled | TradeState::Settled => {}
+            TradeState::Pending | TradeState::Split => {
+                return Ok(create_rejection(Code::Settling, reason));
+            }
+        }
+    }
+    Ok(outcome)
+}
+
+fn create_settled_rejection() -> Outcome {
+    create_rejection(Code::AlreadySettled, "the trade has settled")
 }
 
 async fn find_pending_trade(
@@ -249,7 +275,7 @@ fn find_final_outcome(
     let outcome = match details.status {
         // The cancellation applies to the children.
         TradeState::Pending | TradeState::Split => return None,
-        TradeState::Settled => create_rejection(Code::AlreadySettled, "the trade has settled"),
+        TradeState::Settled => create_settled_rejection(),
         TradeState::Cancelled => Outcome::Cancelled { trade_number: details.trade_number.0 },
     };
     let mismatch = details.trade.as_ref().and_then(|it| find_mismatch(it, cancellation, own_bic));
@@ -258,8 +284,25 @@ fn find_final_outcome(
 
 /// Returns a rejection if `trade` differs from a term of `cancellation`.
 fn find_mismatch(trade: &TradeView, cancellation: &Cancellation, own_bic: &str) -> Option<Outcome> {
-    let Cancellation { target: _, trade_date, side, isin, quantity, amount } = cancellation;
+    let Cancellation {
+        target: _,
+        trade_number,
+        trade_date,
+        counterparty,
+        side,
+        isin,
+        quantity,
+        amount,
+    } = cancellation;
+    let other_party = if trade.buyer == own_bic { &trade.seller } else { &trade.buyer };
     let differences = [
+        ("trade number", trade_number.is_some_and(|number| number != trade.trade_number.0)),
+        (
+            "counterparty",
+            counterparty
+                .as_ref()
+                .is_some_and(|bic| normalize_bic(bic) != normalize_bic(other_party)),
+        ),
         ("trade date", trade_date.is_some_and(|date| date.to_string() != trade.trade_date)),
         ("side", side.is_some_and(|side| side != Side::from_buyer(&trade.buyer, own_bic))),
         ("ISIN", isin.as_ref().is_some_and(|isin| *isin != trade.isin)),

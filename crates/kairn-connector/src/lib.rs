@@ -4,6 +4,7 @@
 //! [`Instruction`] or a [`Rejection`], and [`execute_instructions`] returns an [`Outcome`] for each
 //! instruction. Only the readers and writers know a format.
 
+mod business_date;
 mod channel;
 mod config;
 pub mod decimal;
@@ -17,6 +18,7 @@ mod monitoring;
 mod process;
 pub mod status;
 
+pub use business_date::BusinessDate;
 pub use config::{ConnectorConfig, MemberApiConfig};
 pub use execution::execute_instructions;
 pub use mapping::{SettlementOptions, TradeFields, TradeMapper, parse_account_id, truncate_text};

@@ -55,8 +55,8 @@ impl SettlementOptions {
                 reject(format!("settlement date {date} is before trade date {trade_date}"))
             }
             Some(date) if date == trade_date && date > today => reject(format!(
-                "settlement date {date} is the trade date, which means at once, but is after today \
-                 (UTC); send the message on that date"
+                "settlement date {date} is the trade date, which means at once, but is after the \
+                 business date {today}; send the message on that date"
             )),
             date => Ok(date.filter(|date| *date > trade_date)),
         }
@@ -114,7 +114,7 @@ impl TradeMapper {
         parse_positive(text, get_minor_unit_digits(currency), "amount", Code::Amount)
     }
 
-    /// `today` is the current date in UTC.
+    /// `today` is from [`crate::BusinessDate::get_today`].
     pub fn map_trade(&self, fields: &TradeFields, today: TradeDate) -> Result<NewTrade, Rejection> {
         let reject = |code, name, error| Rejection::new(code, format!("{name} {error}"));
         let settlement_date = fields.options.map_date(fields.trade_date, today)?;

@@ -67,7 +67,9 @@ impl NewTrade {
 #[derive(Clone, Debug)]
 pub struct Cancellation {
     pub target: TradeTarget,
+    pub trade_number: Option<u64>,
     pub trade_date: Option<TradeDate>,
+    pub counterparty: Option<String>,
     pub side: Option<Side>,
     pub isin: Option<String>,
     pub quantity: Option<u64>,

@@ -11,6 +11,7 @@ use kairn_member_api::{
     ApiClient,
     types::{NetworkState, NodeRoleView},
 };
+use kairn_platform::Environment;
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -21,7 +22,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::channel::ChannelMetrics;
+use crate::{BusinessDate, channel::ChannelMetrics};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +31,7 @@ type Labels = [(&'static str, String); 1];
 
 #[derive(Default)]
 pub struct Monitor {
+    pub business_date: Arc<Mutex<BusinessDate>>,
     /// The result of the last probe, which is absent until the channels have started.
     node_health: Mutex<Option<Result<(), &'static str>>>,
     channels: Mutex<Vec<(Labels, Arc<ChannelMetrics>)>>,
@@ -43,10 +45,15 @@ impl Monitor {
         metrics
     }
 
-    /// Keeps the node's health current. It never returns.
-    pub async fn probe_node(&self, client: &ApiClient) {
+    /// Keeps the node's health and `business_date` current. It never returns.
+    pub async fn probe_node(&self, client: &ApiClient, environment: &Environment) {
         loop {
-            let health = match tokio::time::timeout(PROBE_TIMEOUT, client.get_status()).await {
+            let time_ms = environment.get_time_ms();
+            let status = tokio::time::timeout(PROBE_TIMEOUT, client.get_status()).await;
+            if let Ok(Ok(status)) = &status {
+                *self.business_date.lock() = BusinessDate::from_status(status, time_ms);
+            }
+            let health = match status {
                 Ok(Ok(status)) if status.role != NodeRoleView::Active => {
                     Err("the member node is not the active one")
                 }

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ConnectorConfig,
+    BusinessDate, ConnectorConfig,
     channel::{ChannelContext, retry_request},
     directory::run_channel,
     fix::run_acceptor,
@@ -48,9 +48,11 @@ async fn run_channels(
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
     let (client, failing_requests) = (config.member.create_client()?, Gauge::default());
+    let request_time_ms = environment.get_time_ms();
     let status = retry_request(&failing_requests, || client.get_status());
     let Some(status) = shutdown.run_until_cancelled(status).await else { return Ok(()) };
     let status = status.with_context(|| format!("member.url {}", config.member.url))?;
+    *monitor.business_date.lock() = BusinessDate::from_status(&status, request_time_ms);
     let create_context = |name: String| {
         let data_directory = config.data_directory.join(&name);
         environment.file_system.create_directory(&data_directory)?;
@@ -60,6 +62,7 @@ async fn run_channels(
             currency: status.currency.clone(),
             accounts: config.accounts.clone(),
             environment: environment.clone(),
+            business_date: monitor.business_date.clone(),
             data_directory,
             metrics: monitor.register_channel(name),
         })
@@ -79,7 +82,7 @@ async fn run_channels(
     }
     loop {
         tokio::select! {
-            () = monitor.probe_node(&client) => {}
+            () = monitor.probe_node(&client, environment) => {}
             result = channels.join_next() => match result {
                 Some(result) => result??,
                 None => return Ok(()),

@@ -147,7 +147,7 @@ impl Channel {
         Ok(())
     }
 
-    /// The children take the parent's references, and the parent gets no further status.
+    /// The children take the parent's references and its sese.020, and the parent gets no further status.
     fn handle_split(&mut self, number: u64, children: &[ChildView]) -> anyhow::Result<()> {
         let Some(parent) = self.state.get_tables().trades.get(&number).cloned() else {
             return Ok(());
@@ -173,6 +173,9 @@ impl Channel {
                 wait_reason: String::new(),
                 ..parent
             }));
+            if let Some(request) = self.state.get_tables().cancellations.get(&number).cloned() {
+                self.state.apply_change(Change::SetCancellation(trade_number, request));
+            }
         }
         self.state.apply_change(Change::RemoveTrade(number));
         Ok(())
@@ -230,8 +233,9 @@ impl Channel {
         let Some(mut trade) = self.state.get_tables().trades.get(&number).cloned() else {
             return Ok(());
         };
-        let has_pending_siblings = trade.summary.is_child
-            && self.state.get_tables().child_counts.get(&trade.get_key()) > Some(&1);
+        let TradeSummary { trade_id, trade_date, is_child, .. } = &trade.summary;
+        let has_pending_siblings = *is_child
+            && self.state.get_tables().iter_children(trade_id, Some(*trade_date)).nth(1).is_some();
         let status = settled_date.map_or(TradeStatus::Cancelled, |date| TradeStatus::Settled {
             date,
             has_pending_siblings,

@@ -6,7 +6,7 @@
 use std::{
     collections::{HashMap, HashSet},
     fs::{self, File},
-    io::{self, BufReader, Seek},
+    io,
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
@@ -15,12 +15,12 @@ use anyhow::Context;
 
 use super::{
     Channel,
+    reader::{FileReader, MessageOrigin},
     state::{CancellationRequest, Change, FileKey, TradeKey},
 };
 use crate::{
-    InboundMessage, Instruction, NewTrade, Outcome, Rejection, RejectionCode as Code,
-    execute_instructions,
-    iso20022::read_messages,
+    Cancellation, InboundMessage, Instruction, NewTrade, Outcome, Rejection, RejectionCode as Code,
+    TradeTarget, execute_instructions,
     status::{
         CancellationStatus, OwnDetails, Status, TradeStatus, TradeSummary, derive_message_id,
     },
@@ -35,15 +35,12 @@ const MAX_TURN_MESSAGES: usize = 5 * CHUNK_MESSAGES;
 const MIN_FILE_AGE: Duration = Duration::from_millis(250);
 const UNANSWERED_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The hash of a message's file, and its index in that.
-type MessageOrigin = ([u8; 32], u64);
-
 #[derive(Default)]
 struct Chunk {
     messages: Vec<(MessageOrigin, InboundMessage)>,
     /// The references of the chunk's new trades, which the network may still reject.
     keys_by_own_reference: HashMap<String, TradeKey>,
-    keys: HashSet<TradeKey>,
+    trade_ids: HashSet<String>,
     /// The position after the last of `messages`.
     progress: Option<(FileKey, u64)>,
 }
@@ -51,11 +48,12 @@ struct Chunk {
 impl Chunk {
     /// Returns whether the handling of `message` depends on the outcome of one in the chunk.
     fn is_prerequisite(&self, message: &InboundMessage) -> bool {
-        let Ok(Instruction::New(trade)) = &message.instruction else { return false };
-        let key = get_key(trade);
-        match self.keys_by_own_reference.get(&message.own_reference) {
-            Some(earlier_key) => *earlier_key != key,
-            None => self.keys.contains(&key),
+        let earlier_key = self.keys_by_own_reference.get(&message.own_reference);
+        match (&message.instruction, earlier_key) {
+            (Ok(Instruction::New(trade)), Some(earlier_key)) => *earlier_key != get_key(trade),
+            (Ok(Instruction::New(trade)), None) => self.trade_ids.contains(&trade.request.trade_id),
+            (Ok(Instruction::Cancel(_)), None) => self.trade_ids.contains(&message.own_reference),
+            _ => false,
         }
     }
 }
@@ -93,15 +91,27 @@ impl Channel {
         if !directory.exists() && !self.claim_files(&directory).context(describe_error.clone())? {
             return Ok(false);
         }
-        let (mut chunk, resumed) = (Chunk::default(), self.state.position.inbound_progress.clone());
-        for key in list_files(&directory, Duration::ZERO).context(describe_error.clone())? {
-            let skipped_count = match &resumed {
-                Some((last_key, _)) if key < *last_key => continue,
-                Some((last_key, count)) if key == *last_key => *count,
-                _ => 0,
-            };
-            self.process_file(&directory.join(&key.1), key, skipped_count, &mut chunk).await?;
+        let keys = list_files(&directory, Duration::ZERO).context(describe_error.clone())?;
+        let files =
+            keys.into_iter().filter_map(|key| match &self.state.position.inbound_progress {
+                Some((last_key, _)) if key < *last_key => None,
+                Some((last_key, count)) if key == *last_key => Some((key, *count)),
+                _ => Some((key, 0)),
+            });
+        let reader = FileReader {
+            directory: directory.clone(),
+            mapper: self.mapper.clone(),
+            context: self.context.clone(),
+        };
+        let (mut parts, reader_task) = reader.spawn_task(files.collect());
+        let mut chunk = Chunk::default();
+        while let Some((key, messages)) = parts.recv().await {
+            match messages {
+                Ok(messages) => self.add_messages(&key, messages, &mut chunk).await?,
+                Err(error) => self.refuse_file(&directory.join(&key.1), &key, &error)?,
+            }
         }
+        reader_task.await??;
         self.apply_chunk(&mut chunk).await?;
         let archive = self.choose_archive_path("processed").context(describe_error.clone())?;
         fs::rename(&directory, archive).context(describe_error.clone())?;
@@ -137,21 +147,13 @@ impl Channel {
         paths.find(|path| !path.exists()).context("no name is unused")
     }
 
-    async fn process_file(
+    async fn add_messages(
         &mut self,
-        path: &Path,
-        key: FileKey,
-        skipped_count: u64,
+        key: &FileKey,
+        messages: Vec<(MessageOrigin, InboundMessage)>,
         chunk: &mut Chunk,
     ) -> anyhow::Result<()> {
-        let (file, digest) = match self.check_file(path) {
-            Ok(checked) => checked,
-            Err(error) => return self.refuse_file(path, &key, &error),
-        };
-        let (mapper, today) = (self.mapper.clone(), self.get_today());
-        let messages = (0..).zip(read_messages(BufReader::new(file), &mapper, today));
-        for (index, message) in messages.skip(skipped_count as usize) {
-            let mut message = message.with_context(|| format!("{} has changed", path.display()))?;
+        for (origin, mut message) in messages {
             if chunk.messages.len() == CHUNK_MESSAGES || chunk.is_prerequisite(&message) {
                 self.apply_chunk(chunk).await?;
                 if self.inbound_turn_messages >= MAX_TURN_MESSAGES {
@@ -159,21 +161,10 @@ impl Channel {
                 }
             }
             self.resolve_references(&mut message, chunk);
-            chunk.messages.push(((digest, index), message));
-            chunk.progress = Some((key.clone(), index + 1));
+            chunk.messages.push((origin, message));
+            chunk.progress = Some((key.clone(), origin.1 + 1));
         }
         Ok(())
-    }
-
-    /// Reads the whole file, and returns it at its start, with its hash.
-    fn check_file(&self, path: &Path) -> anyhow::Result<(File, [u8; 32])> {
-        let mut file = File::open(path)?;
-        let messages = read_messages(BufReader::new(&file), &self.mapper, self.get_today());
-        messages.into_iter().try_for_each(|message| message.map(drop))?;
-        file.rewind()?;
-        let digest = blake3::Hasher::new().update_reader(&file)?.finalize().into();
-        file.rewind()?;
-        Ok((file, digest))
     }
 
     fn refuse_file(
@@ -207,7 +198,13 @@ impl Channel {
             (Ok(Instruction::Cancel(cancellation)), Some((trade_date, trade_id))) => {
                 return cancellation.set_target(*trade_date, trade_id);
             }
-            _ => return,
+            (Ok(Instruction::Cancel(cancellation)), None) => {
+                if let Err(rejection) = self.check_unknown_reference(cancellation) {
+                    message.instruction = Err(rejection);
+                }
+                return;
+            }
+            (Err(_), _) => return,
         };
         let conflict = match (known_key, tables.details.get(&key)) {
             (Some(other), _) if *other != key => {
@@ -223,11 +220,24 @@ impl Channel {
                 if !own_reference.is_empty() {
                     chunk.keys_by_own_reference.insert(own_reference.clone(), key.clone());
                 }
-                chunk.keys.insert(key);
+                chunk.trade_ids.insert(key.1);
                 return;
             }
         };
         message.instruction = Err(Rejection::new(Code::Reference, conflict));
+    }
+
+    /// An unknown `TxId` is read as a `trade_id`, but it can also be that of a final trade. So it
+    /// must not name a trade that the back office knows by another `TxId`.
+    fn check_unknown_reference(&self, cancellation: &Cancellation) -> Result<(), Rejection> {
+        let TradeTarget::Id(trade_id) = &cancellation.target else { return Ok(()) };
+        let Some(other_reference) = self.state.get_tables().find_own_reference(trade_id) else {
+            return Ok(());
+        };
+        let text = format!(
+            "no pending trade has this TxId; it is the common reference of TxId {other_reference:?}"
+        );
+        Err(Rejection::new(Code::UnknownTrade, text))
     }
 
     async fn apply_chunk(&mut self, chunk: &mut Chunk) -> anyhow::Result<()> {
@@ -297,13 +307,18 @@ impl Channel {
             (&Outcome::Accepted { trade_number, batch_id, .. }, Ok(Instruction::New(trade))) => {
                 return self.confirm_trade(origin, own_reference, trade, (trade_number, batch_id));
             }
-            (&Outcome::CancellationRecorded { trade_number }, _) => {
+            (
+                &Outcome::CancellationRecorded { trade_number },
+                Ok(Instruction::Cancel(cancellation)),
+            ) => {
                 let request = CancellationRequest {
                     request_id: message.message_id.clone(),
                     own_reference: own_reference.clone(),
                     history_epoch: self.state.position.history_epoch,
                 };
-                self.state.apply_change(Change::SetCancellation(trade_number, request));
+                for number in self.list_cancelled_numbers(cancellation, trade_number) {
+                    self.state.apply_change(Change::SetCancellation(number, request.clone()));
+                }
                 (describe_cancellation(CancellationStatus::Recorded { trade_number }), "recorded")
             }
             (&Outcome::Cancelled { trade_number }, _) => {
@@ -321,6 +336,18 @@ impl Channel {
         self.outbound.add_status(&derive_message_id(&subject), status)
     }
 
+    /// Returns the trades whose final events complete `cancellation`: the children of the trade
+    /// `trade_number` if its split has been read, and otherwise that trade.
+    fn list_cancelled_numbers(&self, cancellation: &Cancellation, trade_number: u64) -> Vec<u64> {
+        let numbers = match &cancellation.target {
+            TradeTarget::Id(trade_id) => Vec::from_iter(
+                self.state.get_tables().iter_children(trade_id, cancellation.trade_date),
+            ),
+            TradeTarget::Number(_) => Vec::new(),
+        };
+        if numbers.is_empty() { vec![trade_number] } else { numbers }
+    }
+
     fn confirm_trade(
         &mut self,
         origin: &MessageOrigin,
@@ -336,7 +363,12 @@ impl Channel {
         };
         let is_final = batch_id <= self.state.position.settled_batch
             && !self.state.get_tables().trades.contains_key(&trade_number)
-            && !self.state.get_tables().child_counts.contains_key(&get_key(trade));
+            && self
+                .state
+                .get_tables()
+                .iter_children(&summary.trade_id, Some(trade.trade_date))
+                .next()
+                .is_none();
         let status = if is_final { TradeStatus::AlreadyFinal } else { TradeStatus::Accepted };
         let subject = ("acceptance", &self.state.position.identity, origin, trade_number);
         let status = Status::Trade { trade: &summary, details: &details, status };

@@ -8,6 +8,7 @@
 mod events;
 mod inbound;
 mod outbound;
+mod reader;
 mod state;
 
 use std::{
@@ -16,7 +17,6 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kairn_protocol::TradeDate;
 use serde::Deserialize;
 
 use self::{outbound::OutboundDirectory, state::State};
@@ -88,10 +88,6 @@ impl Channel {
         }
         (self.inbound_turn_start, self.inbound_turn_messages) = (Instant::now(), 0);
         Ok(())
-    }
-
-    fn get_today(&self) -> TradeDate {
-        TradeDate::from_time_ms(self.context.environment.get_time_ms())
     }
 
     /// Ends a step. Its statuses must be durable before the state says that they were sent.

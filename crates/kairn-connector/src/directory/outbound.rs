@@ -22,6 +22,8 @@ pub(super) struct OutboundDirectory {
     context: ChannelContext,
     owner: AccountOwner,
     writer: Option<MessageWriter<Vec<u8>>>,
+    /// The last file's allocation. A new one for each file would cost a page fault every 4 KiB.
+    buffer: Vec<u8>,
     message_count: u64,
     /// The time in the last file's name. It only increases, so the names sort in order.
     last_time_ms: u64,
@@ -35,6 +37,7 @@ impl OutboundDirectory {
             context: context.clone(),
             owner,
             writer: None,
+            buffer: Vec::new(),
             message_count: 0,
             last_time_ms: 0,
         }
@@ -43,7 +46,8 @@ impl OutboundDirectory {
     /// The status is durable only after [`Self::flush_file`].
     pub fn add_status(&mut self, message_id: &str, status: Status) -> anyhow::Result<()> {
         let writer = self.writer.get_or_insert_with(|| {
-            MessageWriter::new(Vec::new(), &self.owner, self.context.environment.get_time_ms())
+            let buffer = std::mem::take(&mut self.buffer);
+            MessageWriter::new(buffer, &self.owner, self.context.environment.get_time_ms())
         });
         writer.write_status(message_id, status)?;
         self.message_count += 1;
@@ -53,11 +57,13 @@ impl OutboundDirectory {
     /// A name includes the content's hash, so no file replaces one that the back office is reading.
     pub fn flush_file(&mut self) -> anyhow::Result<()> {
         let Some(writer) = self.writer.take() else { return Ok(()) };
-        let content = writer.finish()?;
+        let mut content = writer.finish()?;
         self.last_time_ms = self.context.environment.get_time_ms().max(self.last_time_ms + 1);
         let name = format!("{}-{}.xml", self.last_time_ms, &blake3::hash(&content).to_hex()[..12]);
         self.write_file(&name, &content)
             .with_context(|| format!("cannot write {name} in {}", self.path.display()))?;
+        content.clear();
+        self.buffer = content;
         self.context.metrics.sent.inc_by(std::mem::take(&mut self.message_count));
         Ok(())
     }

@@ -85,10 +85,33 @@ pub(super) struct Tables {
     pub details: HashMap<TradeKey, OwnDetails>,
     pub keys_by_own_reference: HashMap<String, TradeKey>,
     pub cancellations: HashMap<u64, CancellationRequest>,
-    /// The number of pending children of each split trade. They share its `details`.
-    pub child_counts: HashMap<TradeKey, usize>,
+    /// The id and date of each split trade, with the number of each of its pending children. They
+    /// share its `details`.
+    children: BTreeSet<(String, TradeDate, u64)>,
+    /// A superset of the dates in `details`.
+    trade_dates: BTreeSet<TradeDate>,
     /// The batch and number of each trade whose first batch has not settled.
     unbatched: BTreeSet<(u64, u64)>,
+}
+
+impl Tables {
+    /// Returns the numbers of the pending children of `trade_id`, of `trade_date` or of any date.
+    pub fn iter_children(
+        &self,
+        trade_id: &str,
+        trade_date: Option<TradeDate>,
+    ) -> impl Iterator<Item = u64> {
+        let first = (trade_id.to_owned(), trade_date.unwrap_or(TradeDate(0)), 0);
+        let last = (trade_id.to_owned(), trade_date.unwrap_or(TradeDate(u16::MAX)), u64::MAX);
+        self.children.range(first..=last).map(|child| child.2)
+    }
+
+    /// Returns the `TxId` of a pending trade that has `trade_id`, on any date.
+    pub fn find_own_reference(&self, trade_id: &str) -> Option<&str> {
+        let keys = self.trade_dates.iter().map(|date| (*date, trade_id.to_owned()));
+        let details = keys.filter_map(|key| self.details.get(&key));
+        details.map(|it| it.own_reference.as_str()).find(|it| !it.is_empty())
+    }
 }
 
 pub(super) struct State {
@@ -159,10 +182,9 @@ impl State {
                 if trade.batch_id > self.position.settled_batch {
                     tables.unbatched.insert((trade.batch_id, trade.summary.trade_number));
                 }
-                if trade.summary.is_child
-                    && !tables.trades.contains_key(&trade.summary.trade_number)
-                {
-                    *tables.child_counts.entry(trade.get_key()).or_default() += 1;
+                if trade.summary.is_child {
+                    let (trade_date, trade_id) = trade.get_key();
+                    tables.children.insert((trade_id, trade_date, trade.summary.trade_number));
                 }
                 tables.trades.insert(trade.summary.trade_number, trade);
             }
@@ -170,6 +192,7 @@ impl State {
                 if !details.own_reference.is_empty() {
                     tables.keys_by_own_reference.insert(details.own_reference.clone(), key.clone());
                 }
+                tables.trade_dates.insert(key.0);
                 tables.details.insert(key, details);
             }
             Change::SetCancellation(number, request) => {
@@ -178,13 +201,12 @@ impl State {
             Change::RemoveTrade(number) => {
                 tables.cancellations.remove(&number);
                 let Some(trade) = tables.trades.remove(&number) else { return };
-                let key = trade.get_key();
-                if let Some(child_count) = tables.child_counts.get_mut(&key) {
-                    *child_count -= usize::from(trade.summary.is_child);
-                    if *child_count > 0 {
+                let key = (trade.summary.trade_date, trade.summary.trade_id);
+                if !tables.children.is_empty() {
+                    tables.children.remove(&(key.1.clone(), key.0, number));
+                    if tables.iter_children(&key.1, Some(key.0)).next().is_some() {
                         return;
                     }
-                    tables.child_counts.remove(&key);
                 }
                 if let Some(details) = tables.details.remove(&key) {
                     tables.keys_by_own_reference.remove(&details.own_reference);

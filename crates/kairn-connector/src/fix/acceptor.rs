@@ -183,6 +183,7 @@ mod tests {
             currency: "EUR".to_owned(),
             accounts: Vec::new(),
             environment: Environment::from_system(),
+            business_date: Arc::default(),
             data_directory,
             metrics: Arc::default(),
         };

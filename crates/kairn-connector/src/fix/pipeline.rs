@@ -14,7 +14,6 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesOrdered};
 use kairn_member_api::ApiClientError;
-use kairn_protocol::TradeDate;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -76,7 +75,7 @@ impl Pipeline {
 
     pub fn push_message(&mut self, frame: Bytes) {
         let message = Message::parse(&frame);
-        let today = TradeDate::from_time_ms(self.context.environment.get_time_ms());
+        let today = self.context.get_today();
         let content = match find_session_reject(&message) {
             Some(reject) => Err(reject),
             None => read_report(&message, &self.mapper, &self.ignored_tags, today)

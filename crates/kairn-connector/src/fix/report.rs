@@ -16,6 +16,10 @@ use crate::{
     TradeFields, TradeMapper, TradeTarget, decimal::parse_scaled, truncate_text,
 };
 
+/// More than the id of a trade or a child has. A cancellation puts the id into a look-up's URL, and
+/// the session could never answer a report whose URL is too long for the member API.
+const MAX_CANCELLED_ID_BYTES: usize = 128;
+
 /// The interpreted fields of a report, a side or a party, and the entries of its repeating group.
 #[derive(Default)]
 struct Entry<'a> {
@@ -117,7 +121,7 @@ pub fn is_cancellation(message: &Message) -> bool {
         || matches!(message.find_value(150), Some(b"4" | b"H"))
 }
 
-/// `message` must be an AE without a defect. `today` is the current date in UTC.
+/// `message` must be an AE without a defect. `today` is from [`crate::BusinessDate::get_today`].
 pub fn read_report(
     message: &Message,
     mapper: &TradeMapper,
@@ -184,16 +188,22 @@ fn read_cancellation(
     reference: &str,
     trade_date: TradeDate,
 ) -> Result<Cancellation, Rejection> {
+    if reference.len() > MAX_CANCELLED_ID_BYTES {
+        return Err(report.reject_value(880, Code::Reference, "is longer than any trade_id"));
+    }
     let has_parties = report.children.iter().any(|side| !side.children.is_empty());
-    let side = match report.children.as_slice() {
-        _ if has_parties => Some(read_parties(report, mapper)?.side),
-        [side] => Some(read_side(side)?),
+    let parties = has_parties.then(|| read_parties(report, mapper)).transpose()?;
+    let side = match (&parties, report.children.as_slice()) {
+        (Some(parties), _) => Some(parties.side),
+        (None, [side]) => Some(read_side(side)?),
         _ => None,
     };
     let amount = read_amount(report, mapper)?;
     Ok(Cancellation {
         target: TradeTarget::Id(reference.to_owned()),
+        trade_number: None,
         trade_date: Some(trade_date),
+        counterparty: parties.map(|parties| parties.counterparty.to_owned()),
         side,
         isin: find_isin(report).map(str::to_owned),
         quantity: report.find_text(32).map(|text| mapper.parse_quantity(text)).transpose()?,

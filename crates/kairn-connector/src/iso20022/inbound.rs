@@ -17,7 +17,8 @@ use crate::{
 };
 
 /// Returns the messages of one file, and ends after an error. That error refuses the whole file, so
-/// read a file to its end before you apply any of its messages. `today` is the current date in UTC.
+/// read a file to its end before you apply any of its messages.
+/// `today` is from [`crate::BusinessDate::get_today`].
 pub fn read_messages(
     input: impl BufRead,
     mapper: &TradeMapper,
@@ -32,6 +33,13 @@ pub fn read_messages(
         }
         message.transpose()
     })
+}
+
+/// Returns the error with which [`read_messages`] would end, without converting the messages.
+pub fn check_structure(input: impl BufRead) -> Result<(), FileError> {
+    let mut parser = Parser::new(input);
+    while parser.read_document()?.is_some() {}
+    Ok(())
 }
 
 fn convert_document(document: &Document, mapper: &TradeMapper, today: TradeDate) -> InboundMessage {
@@ -303,7 +311,9 @@ fn read_cancellation(
         |text| mapper.parse_amount(text, require_token(document, Field::Currency, Code::Currency)?);
     Ok(Cancellation {
         target,
+        trade_number: number,
         trade_date: read_trade_date(document)?,
+        counterparty: None,
         side: Some(read_side(document)?),
         isin: isin.map(str::to_owned),
         quantity: read_quantity(document)?.map(|it| mapper.parse_quantity(it.0)).transpose()?,

@@ -7,7 +7,7 @@ mod parser;
 mod statement;
 mod writer;
 
-pub use inbound::read_messages;
+pub use inbound::{check_structure, read_messages};
 pub use parser::{MAX_DEPTH, MAX_MESSAGE_BYTES};
 pub use statement::{StatementMessage, write_statement};
 pub use writer::{AccountOwner, MessageWriter};

@@ -32,15 +32,24 @@ impl AccountOwner {
 
 /// Builds XML from paths such as `FinInstrmId/ISIN`. All text is escaped.
 #[derive(Default)]
-pub(super) struct XmlBuffer(String);
+pub(super) struct XmlBuffer(Vec<u8>);
 
 impl XmlBuffer {
+    // Paths are short, so a scan of the bytes is faster than `str::split`.
     pub fn open_path(&mut self, path: &str) {
-        path.split('/').for_each(|name| self.0.extend(["<", name, ">"]));
+        for name in path.as_bytes().split(|byte| *byte == b'/') {
+            self.push_parts([b"<", name, b">"]);
+        }
     }
 
     pub fn close_path(&mut self, path: &str) {
-        path.rsplit('/').for_each(|name| self.0.extend(["</", name, ">"]));
+        for name in path.as_bytes().rsplit(|byte| *byte == b'/') {
+            self.push_parts([b"</", name, b">"]);
+        }
+    }
+
+    fn push_parts<const N: usize>(&mut self, parts: [&[u8]; N]) {
+        parts.into_iter().for_each(|part| self.0.extend_from_slice(part));
     }
 
     pub fn add_group(&mut self, path: &str, add_children: impl FnOnce(&mut Self)) {
@@ -54,8 +63,8 @@ impl XmlBuffer {
         let is_invalid = |it: char| it.is_control() || matches!(it, '\u{fffe}' | '\u{ffff}');
         let text = quick_xml::escape::partial_escape(text);
         self.add_group(path, |xml| match text.contains(is_invalid) {
-            true => xml.0.push_str(&text.replace(is_invalid, "\u{fffd}")),
-            false => xml.0.push_str(&text),
+            true => xml.0.extend(text.replace(is_invalid, "\u{fffd}").as_bytes()),
+            false => xml.0.extend(text.as_bytes()),
         });
     }
 
@@ -63,12 +72,14 @@ impl XmlBuffer {
     pub fn add_cash(&mut self, amount: u128, currency: &str, is_credit: bool) {
         let amount = format_scaled(amount, get_minor_unit_digits(currency));
         let currency = quick_xml::escape::escape(currency);
-        self.0.extend(["<Amt Ccy=\"", &currency, "\">", &amount, "</Amt>"]);
+        self.push_parts(["<Amt Ccy=\"", &currency, "\">", &amount, "</Amt>"].map(str::as_bytes));
         self.add_text("CdtDbtInd", if is_credit { "CRDT" } else { "DBIT" });
     }
 
     fn open_root(&mut self, name: &str, definition: &str) {
-        self.0.extend(["<", name, " xmlns=\"", NAMESPACE_PREFIX, definition, "\">"]);
+        self.push_parts(
+            ["<", name, " xmlns=\"", NAMESPACE_PREFIX, definition, "\">"].map(str::as_bytes),
+        );
     }
 }
 
@@ -85,14 +96,14 @@ impl<W: Write> MessageWriter<W> {
     /// `time_ms` is the Unix time that the messages give for their creation.
     pub fn new(output: W, owner: &AccountOwner, time_ms: u64) -> Self {
         let mut writer = Self::without_envelope(output, owner, time_ms);
-        writer.xml.0.push_str("<Messages xmlns=\"urn:kairn:iso20022\">\n");
+        writer.xml.0.extend(b"<Messages xmlns=\"urn:kairn:iso20022\">\n");
         Self { has_envelope: true, ..writer }
     }
 
     /// Returns a writer of one bare `Document`.
     pub(super) fn without_envelope(output: W, owner: &AccountOwner, time_ms: u64) -> Self {
         let time = Timestamp::from_millisecond(time_ms as i64).unwrap_or_default();
-        let (xml, creation_time) = (XmlBuffer(DECLARATION.to_owned()), time.to_string());
+        let (xml, creation_time) = (XmlBuffer(DECLARATION.into()), time.to_string());
         Self { output, xml, owner: owner.clone(), creation_time, has_envelope: false }
     }
 
@@ -113,13 +124,13 @@ impl<W: Write> MessageWriter<W> {
 
     pub(super) fn end_message(&mut self) -> io::Result<()> {
         self.xml.close_path(if self.has_envelope { "Message/Document" } else { "Document" });
-        self.xml.0.push('\n');
+        self.xml.0.push(b'\n');
         self.flush_if_full()
     }
 
     pub(super) fn flush_if_full(&mut self) -> io::Result<()> {
         if self.xml.0.len() >= FLUSH_THRESHOLD_BYTES {
-            self.output.write_all(self.xml.0.as_bytes())?;
+            self.output.write_all(&self.xml.0)?;
             self.xml.0.clear();
         }
         Ok(())
@@ -128,9 +139,9 @@ impl<W: Write> MessageWriter<W> {
     /// Ends the envelope, and returns the flushed output.
     pub fn finish(mut self) -> io::Result<W> {
         if self.has_envelope {
-            self.xml.0.push_str("</Messages>\n");
+            self.xml.0.extend(b"</Messages>\n");
         }
-        self.output.write_all(self.xml.0.as_bytes())?;
+        self.output.write_all(&self.xml.0)?;
         self.output.flush()?;
         Ok(self.output)
     }

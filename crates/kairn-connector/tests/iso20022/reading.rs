@@ -5,7 +5,7 @@ use std::io::{BufReader, Read};
 use kairn_connector::{
     Cancellation, InboundMessage, Instruction, NewTrade, Rejection, RejectionCode as Code, Side,
     TradeMapper, TradeTarget,
-    iso20022::{MAX_DEPTH, MAX_MESSAGE_BYTES, read_messages},
+    iso20022::{MAX_DEPTH, MAX_MESSAGE_BYTES, check_structure, read_messages},
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -386,6 +386,7 @@ fn survives_mutated_input() {
         let (result, text) = (read_file(&bytes).ok(), String::from_utf8_lossy(&bytes));
         let split_result = read_input(&bytes[..], random.random_range(1..64)).ok();
         assert_eq!(format!("{result:?}"), format!("{split_result:?}"), "{text}");
+        assert_eq!(check_structure(&bytes[..]).is_ok(), result.is_some(), "{text}");
         for message in result.into_iter().flatten() {
             match message.instruction {
                 Ok(Instruction::New(NewTrade { request, .. })) => {

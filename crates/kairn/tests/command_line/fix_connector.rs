@@ -250,4 +250,8 @@ fn submitted_fix_file_applies_once_and_a_cut_one_not_at_all() {
     }
     workspace.write_file("trades.fix", &format_report("880=T3|64=21000101"));
     workspace.expect_error(&submit, 1, "1 of 1 messages were rejected");
+    // F514: the other BIC has the same sum of bytes, so the checksum stays valid.
+    workspace.write_file("trades.fix", &format_report("880=T1|487=1").replace(SELLER, "LELSFRPP"));
+    let report = String::from_utf8(workspace.run_command(&submit).stdout).unwrap();
+    assert!(report.contains("the counterparty differs"), "{report}");
 }

@@ -8,6 +8,7 @@ use std::{
     fs,
 };
 
+use kairn_protocol::DAY_MS;
 use messages::*;
 
 use crate::fixture::*;
@@ -197,6 +198,82 @@ fn connector_maps_dates_holds_free_deliveries_and_partial_settlement() {
     assert_eq!(messages.iter().filter(|it| it.contains("sese.025")).count(), 3);
     assert!(!messages.iter().any(|it| it.contains("<Canc>")), "the parent is not cancelled");
     validate_messages(&messages.concat());
+}
+
+/// F510, F511: a `TxId` is free again once its trade is final.
+#[test]
+fn late_cancellation_of_a_settled_trade_cancels_no_other() {
+    let mut workspace = Workspace::start_trading_network("");
+    let buyer = Directories::start_connector(&mut workspace, BUYER);
+    let workspace = &workspace;
+    let format_uncovered =
+        |references| format_purchase(workspace, references).replace("<Unit>1<", "<Unit>1000<");
+    let purchases = [("1001", "T1"), ("1002", "T2")].map(|it| format_purchase(workspace, it));
+    buyer.send_file(workspace, "first", &purchases.concat());
+    workspace.start_batches();
+    buyer.wait_for_message(workspace, &["sese.025", ">1001<"]);
+    buyer.wait_for_message(workspace, &["sese.025", ">1002<"]);
+    let settled = workspace.get_json(&format!("trade T2 --as {BUYER}"));
+    let number = settled["trade_number"].as_str().unwrap();
+    let messages = [
+        format_uncovered(("1003", "1001")),
+        format_cancellation("1001", "RECE", ""),
+        format_uncovered(("1002", "T4")),
+        format_cancellation("1002", "RECE", &format!("<AcctSvcrTxId>{number}</AcctSvcrTxId>")),
+    ];
+    buyer.send_file(workspace, "second", &messages.concat());
+    buyer.wait_for_message(workspace, &["sese.027", ">1001<", "NRGN", "of TxId \"1003\""]);
+    buyer.wait_for_message(workspace, &["sese.027", ">1002<", "NRGN", "trade number differs"]);
+    for trade_id in ["1001", "T4"] {
+        workspace.wait_until(&format!("trade {trade_id} --as {BUYER}"), |trade| {
+            trade["pending"]["is_cancel_requested"] == false
+        });
+    }
+}
+
+/// F515: the next business date can open before midnight (UTC).
+#[test]
+fn connector_takes_a_trade_that_settles_on_the_open_business_date() {
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.start_batches();
+    let now = jiff::Timestamp::now();
+    let date = kairn_protocol::TradeDate::from_time_ms(now.as_millisecond() as u64 + DAY_MS);
+    workspace.write_file(
+        "calendar.csv",
+        &format!("date,opening,cutoff\n{date},{now:.0},{date}T17:00Z\n"),
+    );
+    workspace.get_text("operator calendar calendar.csv");
+    workspace
+        .wait_until(&format!("fails --as {BUYER}"), |it| it["business_date"] == date.to_string());
+    let buyer = Directories::start_connector(&mut workspace, BUYER);
+    let purchase = format_instruction(("B1", "T1"), ("RECE", BUYER, SELLER), &date.to_string());
+    buyer.send_file(&workspace, "purchase", &purchase);
+    buyer.wait_for_message(&workspace, &["sese.025", &format!("<FctvSttlmDt><Dt><Dt>{date}<")]);
+}
+
+/// F512.
+#[test]
+fn cancellation_of_a_split_trade_completes_for_each_child() {
+    let mut workspace = Workspace::start_trading_network("");
+    let buyer = Directories::start_connector(&mut workspace, BUYER);
+    let workspace = &workspace;
+    let purchase = format_purchase(workspace, ("B1", "T1"))
+        .replace("</SttlmParams>", "<PrtlSttlmInd>PART</PrtlSttlmInd></SttlmParams>")
+        .replace("<Unit>1<", "<Unit>2000<");
+    buyer.send_file(workspace, "purchase", &purchase);
+    workspace.start_batches();
+    buyer.wait_for_message(workspace, &[">B1<", "CLAC"]);
+    workspace.get_text(&format!("split T1 1000 --as {SELLER}"));
+    buyer.wait_for_message(workspace, &[">B1<", ">PART<"]);
+    buyer.send_file(workspace, "cancellation", &format_cancellation("B1", "RECE", ""));
+    buyer.wait_for_message(workspace, &["sese.027", ">B1<", "<AckdAccptd>"]);
+    workspace.get_text(&format!("cancel T1 --as {SELLER}"));
+    wait_for_condition("a child has no completed cancellation", || {
+        buyer.list_messages(workspace).iter().filter(|it| it.contains("CANI")).count() == 2
+    });
+    buyer.send_file(workspace, "repeat", &format_cancellation("T1", "RECE", ""));
+    buyer.wait_for_message(workspace, &["sese.027", ">T1<", "CANI"]);
+    validate_messages(&buyer.list_messages(workspace).concat());
 }
 
 #[test]

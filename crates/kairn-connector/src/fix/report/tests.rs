@@ -178,6 +178,13 @@ fn each_form_of_a_cancellation_carries_the_terms() {
     }
 }
 
+/// F513: the look-up of such an id failed for ever, and no later report got an answer.
+#[test]
+fn cancellation_of_an_overlong_id_is_rejected_without_a_lookup() {
+    let fields = format!("880={}|487=1", "%".repeat(30_000));
+    expect_rejection(&edit_report(ONE_SIDE, "880=UTI-1", &fields), "longer than any trade_id");
+}
+
 fn format_answer(frame: &[u8], outcome: Outcome) -> String {
     let message = Message::parse(frame);
     let answer = find_session_reject(&message);

@@ -12,10 +12,11 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kairn_connector::{
-    FileError, InboundMessage, Instruction, Outcome, TradeMapper, execute_instructions, fix,
-    iso20022, parse_account_id,
+    BusinessDate, FileError, InboundMessage, Instruction, Outcome, TradeMapper,
+    execute_instructions, fix, iso20022, parse_account_id,
 };
 use kairn_member_api::ApiClient;
+use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
 use serde::Serialize;
 
@@ -115,10 +116,11 @@ pub async fn submit_messages(
     output: Output,
 ) -> anyhow::Result<()> {
     WRITES.set_repeat_option("the same files".to_owned());
+    let time_ms = Environment::from_system().get_time_ms();
     let node = client.get_status().await?;
     print_outages(&node, output);
     let mapper = TradeMapper::new(&node.bic, &node.currency, accounts);
-    let today = super::reports::get_business_date(&node);
+    let today = BusinessDate::from_status(&node, time_ms).get_today(time_ms);
     let read_source = |source: &mut Source| {
         let name = source.path.display().to_string();
         let messages =
