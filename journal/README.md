@@ -10,6 +10,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The business day at the member](business-day-member.md)
 - [The operator as m of n keys](quorum.md)
 - [Defaults, and the removal of a member](defaults.md)
+- [Holders of record, an instrument's life, and distributions](asset-servicing.md)
 - [The close of rules 6](close.md)
 - [The path from the close of a batch to its finality](close-path.md)
 - [Resolving gridlock](gridlock.md)

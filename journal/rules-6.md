@@ -146,9 +146,7 @@ which replaces the guessing from paths and host names (K23). `kairn promote` cla
 ## Asset servicing
 
 - The operator's keys are in [quorum.md](quorum.md), and defaults in [defaults.md](defaults.md).
-- A blocked instrument parks its trades from the next `Freeze`. A retirement cancels them.
-- A distribution is a group of payments with a flag that only an instrument's paying agent may set. Its ids derive from the event and the holder, so a repeat is a duplicate.
-- Holders of record are read from a copy-on-write register, off the ledger's threads.
+- Holders of record, an instrument's life and distributions are in [asset-servicing.md](asset-servicing.md).
 
 ## Encoding
 
@@ -225,4 +223,4 @@ These remain:
 Networks run these rules from their genesis, or from an activation. [replica-rules-6.md](replica-rules-6.md), [outbox.md](outbox.md), [books.md](books.md) and [storage-format-3.md](storage-format-3.md) say where the
 parts differ from this design.
 
-[business-day.md](business-day.md) has the business day as built. Not built: statement bodies at `CloseFunding`, and asset servicing.
+[business-day.md](business-day.md) has the business day as built. Not built: statement bodies at `CloseFunding`.

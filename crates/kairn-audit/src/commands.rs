@@ -86,7 +86,12 @@ impl Auditor {
             (Principal::Member(member), _) => {
                 self.replay_member_command(member, decoded, command, streams, deferred)?
             }
-            (Principal::Operator, _) => self.replay_operator_command(command, streams)?,
+            (_, Command::ServiceAssets { action, assets }) => {
+                self.replay_asset_action(*action, assets, streams)?
+            }
+            (Principal::Operator, _) | (Principal::Issuer(_), Command::ListInstruments { .. }) => {
+                self.replay_operator_command(command, streams)?
+            }
             _ => unreachable!("no other command of this signer is valid"),
         };
         if expected == *actual {

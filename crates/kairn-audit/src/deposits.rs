@@ -127,6 +127,7 @@ impl Auditor {
         for Deposit { member, asset, .. } in deposits {
             let issuer = Principal::Issuer(self.directory.assets[asset.to_index()].1);
             require_rule(issuer == signer, "the signer is not the issuer")?;
+            require_rule(!self.book.servicing.is_retired(*asset), "the instrument is retired")?;
             self.validate_no_removal(*member)?;
         }
         Ok(())

@@ -5,7 +5,9 @@
 use std::mem::{Discriminant, discriminant};
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, ReplicaId};
+use kairn_protocol::{
+    AssetAction, AssetId, Command, GatewayId, InstrumentStatus, MemberId, Principal, ReplicaId,
+};
 
 use crate::chunk::DecodedCommand;
 
@@ -17,6 +19,7 @@ enum Subject {
     Replica(ReplicaId),
     Gateway(GatewayId),
     CounterpartyHold(MemberId),
+    AssetSetting(AssetId, Discriminant<AssetAction>),
     Setting(Discriminant<Command>),
 }
 
@@ -59,6 +62,14 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         | Command::RemoveMember { member } => vec![Subject::Suspension(*member)],
         Command::SetCounterpartyHold { counterparty, .. } => {
             vec![Subject::CounterpartyHold(*counterparty)]
+        }
+        Command::ServiceAssets {
+            action:
+                action @ (AssetAction::SetPayingAgent(_)
+                | AssetAction::SetStatus(InstrumentStatus::Active | InstrumentStatus::Blocked)),
+            assets,
+        } => {
+            assets.iter().map(|asset| Subject::AssetSetting(*asset, discriminant(action))).collect()
         }
         Command::AddReplica(replica) => vec![Subject::Replica(replica.id)],
         Command::SetGateway(info) => vec![Subject::Gateway(info.id)],

@@ -44,6 +44,7 @@ impl Auditor {
         }
         let mut business_day = None;
         if rules.has(Capability::OrderedStreams) {
+            self.cancel_retired_trades(streams)?;
             business_day = self.business_time.apply_freeze(time_ms, &self.directory.parameters);
             self.finish_collection(business_day);
         }
@@ -191,6 +192,7 @@ impl Auditor {
             true => {
                 let summary = self.settle_trades(report);
                 self.finish_removals();
+                self.park_blocked_backlog(batch_id.next());
                 Ok(summary)
             }
             false => self.settle_legacy_trades(report),

@@ -54,17 +54,19 @@ impl Auditor {
         ])
     }
 
-    /// Returns why a row without a defect is rejected even if no trade has its id.
+    /// Returns why a row without a defect is rejected even if no trade has its id. `amount` is `None` for a row that
+    /// needs no agreement.
     #[inline]
     pub(crate) fn find_new_trade_rejection(
         &self,
         parties: AgreementParties,
-        amount: u64,
+        amount: Option<u64>,
         has_padded_id: bool,
         [is_withdrawn, is_withdrawn_by_counterparty]: [bool; 2],
     ) -> Option<TradeRejection> {
         let (limit, used_value) = self.agreements.get_usage(parties);
-        let used_value = used_value + u128::from(amount);
+        let limit = amount.map_or(AgreementLimit::Unlimited, |_| limit);
+        let used_value = used_value + u128::from(amount.unwrap_or(0));
         find_failed_condition([
             (!is_withdrawn, TradeRejection::Withdrawn),
             (!has_padded_id, TradeRejection::PaddedTradeId),

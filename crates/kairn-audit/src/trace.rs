@@ -38,6 +38,7 @@ pub enum TradeStep {
         children: [SplitChild; 2],
     },
     CancelledWithPredecessor,
+    CancelledByRetirement,
     Frozen {
         batch_id: BatchId,
     },

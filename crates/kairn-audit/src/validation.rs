@@ -54,6 +54,7 @@ impl Auditor {
             | Command::Approved(_)
             | Command::SetQuorum { .. }
             | Command::PermitRecoveryKey { .. }
+            | Command::ServiceAssets { .. }
             | Command::AddRecoveryKey { .. } => Some(Capability::AssetServicing),
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => {
                 Some(Capability::PermissionReset)
@@ -136,6 +137,12 @@ impl Auditor {
                 require_rule(is_first, "the issuer had a recovery key")
                     .and(require_rule(is_permitted, "the operator had not permitted the key"))
                     .and_then(|()| self.validate_new_keys([*key]))
+            }
+            (Principal::Issuer(signer), Command::ListInstruments { issuer, isins }) => {
+                self.validate_own_listing(signer, *issuer, isins)
+            }
+            (Principal::Issuer(issuer), Command::ServiceAssets { action, assets }) => {
+                self.validate_asset_action(issuer, *action, assets)
             }
             (Principal::Issuer(_), Command::Deposit(deposits)) => {
                 self.validate_deposits(signed.signer, deposits)

@@ -6,10 +6,10 @@ use std::{
 };
 
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, BusinessDay, Capability, Command,
-    CommandStream, Digest, Holding, Instruction, InstructionRecord, LogIndex, MemberId, NodeEpoch,
-    PublicKey, RequestKey, RequestVersion, Rules, TradeDate, TradeId, TradeKey, TradeNumber,
-    TradeSplit, extend_movements_digest,
+    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, BusinessDay, Capability,
+    Command, CommandStream, Digest, Holding, Instruction, InstructionRecord, InstrumentStatus,
+    LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey, RequestVersion, Rules, TradeDate,
+    TradeId, TradeKey, TradeNumber, TradeSplit, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,8 @@ pub(crate) enum AccountChange {
     /// Rules 6 apply from this batch, and the member's trades are parked until it has reported them.
     EligibilityActivated(MemberId, BatchId),
     AvailabilityChanged(MemberId, bool),
+    /// The status applies from this batch.
+    InstrumentsChanged(InstrumentStatus, Vec<AssetId>, BatchId),
     RequestKeysActivated,
     PermissionsReset,
     SuspensionChanged(bool),
@@ -98,6 +100,7 @@ impl AccountChange {
                 | Self::RecordSet { .. }
                 | Self::EligibilityActivated(..)
                 | Self::AvailabilityChanged(..)
+                | Self::InstrumentsChanged(..)
                 | Self::SuspensionChanged(_)
                 | Self::CommandApplied(
                     Command::Hold { .. } | Command::Release { .. } | Command::Cancel { .. },
@@ -156,6 +159,10 @@ pub(crate) struct CurrentAccount {
     pub dates: BusinessDates,
     /// The trades that children have replaced, until a statement lists them as cancelled.
     pub split_trades: Arc<BTreeSet<TradeNumber>>,
+    /// The blocked and the retired instruments.
+    pub inactive_instruments: Arc<BTreeMap<AssetId, InstrumentStatus>>,
+    /// The next `Freeze` after this batch's has cancelled every trade of a retired instrument.
+    pub last_retirement_batch: BatchId,
 }
 
 /// What a verified statement does to the account.
@@ -276,6 +283,18 @@ impl Account {
             }
             AccountChange::AvailabilityChanged(member, is_available) => {
                 self.current.availability.insert(*member, *is_available);
+            }
+            AccountChange::InstrumentsChanged(status, assets, batch_id) => {
+                if *status == InstrumentStatus::Retired {
+                    self.current.last_retirement_batch = *batch_id;
+                }
+                let instruments = Arc::make_mut(&mut self.current.inactive_instruments);
+                match status {
+                    InstrumentStatus::Active => {
+                        assets.iter().for_each(|asset| _ = instruments.remove(asset))
+                    }
+                    _ => instruments.extend(assets.iter().map(|asset| (*asset, *status))),
+                }
             }
             AccountChange::RequestKeysActivated => self.activate_request_keys(),
             AccountChange::PermissionsReset => {

@@ -115,6 +115,13 @@ impl Books {
                 self.add_change(AccountChange::AvailabilityChanged(member, is_available))?
             }
             Event::CancelledInDefault { trade } => self.cancel_in_default(trade)?,
+            Event::InstrumentsChanged { status, assets } => self.add_change(
+                AccountChange::InstrumentsChanged(status, assets, self.collecting_batch),
+            )?,
+            Event::CancelledByRetirement { trade } => {
+                self.cancel_retired_trade(trade)?;
+                observer.inspect(|observer| observer.on_derived_instruction(log_index, &event));
+            }
             Event::EpochBegan(_) => update.has_epoch_changed = true,
             Event::PermissionsReset => {
                 self.add_change(AccountChange::PermissionsReset)?;

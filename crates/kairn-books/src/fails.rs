@@ -40,7 +40,8 @@ impl Books {
     pub fn find_parking_reason(&self, pending: &PendingTrade) -> Option<RollReason> {
         let reason = self.account.find_parking_reason(self.checkpoint.member, &pending.into());
         // A trade that a close has tried was due, and had no pending predecessor.
-        if reason.is_some_and(|it| it != RollReason::Suspended)
+        if reason
+            .is_some_and(|it| !matches!(it, RollReason::Suspended | RollReason::InstrumentBlocked))
             || pending.roll_reason.is_some_and(is_shortage)
         {
             return reason;

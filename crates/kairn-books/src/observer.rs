@@ -23,7 +23,8 @@ pub trait Observer: Send + Sync {
         _children: &[BookedTrade; 2],
     ) {
     }
-    /// Called with each [`Event::ChildInstructed`] and [`Event::CancelledWithPredecessor`].
+    /// Called with each [`Event::ChildInstructed`], [`Event::CancelledWithPredecessor`] and
+    /// [`Event::CancelledByRetirement`].
     fn on_derived_instruction(&self, _log_index: LogIndex, _event: &Event) {}
     fn on_deposited(&self, _log_index: LogIndex, _amounts: &[AssetAmount]) {}
     /// Called once the positions of `call` are known to equal the member's own net.

@@ -27,6 +27,9 @@ impl Account {
             true if trade.is_own_submission => RollReason::CounterpartyUnmatched,
             true => RollReason::OwnUnmatched,
             _ if self.is_party_unavailable(member, trade) => RollReason::Suspended,
+            _ if self.current.inactive_instruments.contains_key(&trade.terms.instrument) => {
+                RollReason::InstrumentBlocked
+            }
             _ => return None,
         })
     }

@@ -1,8 +1,8 @@
 //! Books the trades of rules 6: the member's own groups, and its counterparties' submissions.
 
 use kairn_protocol::{
-    AgreementMode, LogIndex, Row, RowGroup, RowResult, RowResults, SubmissionNotice, TermsRow,
-    TradeId, TradeInstruction, TradeNumber, TradeRejection,
+    AgreementMode, LogIndex, Row, RowGroup, RowResult, RowResults, Side, SubmissionNotice,
+    TermsRow, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
 };
 
 use crate::{
@@ -19,7 +19,14 @@ impl Books {
         // Only an agreement that the member signed lets one submission bind it, whatever a replica says.
         let is_trusted = !notice.is_unmatched
             && self.get_agreement_mode(trade.terms.counterparty) == Some(AgreementMode::Trusted);
-        let match_state = if is_trusted { MatchState::NoRecord } else { MatchState::Unmatched };
+        // A distribution only credits the member, so it needs no record of the back office either.
+        let is_distribution = notice.trade_id.find_distribution_isin().is_some()
+            && (notice.optional_terms.kind, notice.terms.side) == (TradeKind::Payment, Side::Sell);
+        let match_state = match is_trusted {
+            _ if is_distribution => MatchState::OwnRecord,
+            true => MatchState::NoRecord,
+            false => MatchState::Unmatched,
+        };
         self.add_trade(&NewTrade::new(&trade, match_state))?;
         Ok(trade)
     }

@@ -3,8 +3,8 @@
 //! A child has the date, the id and the key of its *root*, the submitted trade from which it descends.
 
 use kairn_protocol::{
-    Instruction, InstructionOutcome, LogIndex, RequestVersion, TradeDate, TradeInstruction,
-    TradeKey, TradeNumber, TradeSplit, TradeTerms, compute_child_sizes,
+    InstructionOutcome, LogIndex, RequestVersion, TradeDate, TradeInstruction, TradeKey,
+    TradeNumber, TradeSplit, TradeTerms, compute_child_sizes,
 };
 
 use crate::{
@@ -120,12 +120,6 @@ impl Books {
         if pending.trade.optional_terms.is_none_or(|terms| terms.after.is_none()) {
             return Err(BooksError::InstructionIgnored(trade));
         }
-        [true, false].into_iter().try_for_each(|is_own| {
-            self.add_change(AccountChange::Instructed {
-                trade,
-                instruction: Instruction::Cancel,
-                is_own,
-            })
-        })
+        self.cancel_for_both_parties(trade)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use kairn_protocol::{BatchId, Digest, FundingCall, MemberId, TradeNumber};
+use kairn_protocol::{BatchId, Digest, FundingCall, InstrumentStatus, MemberId, TradeNumber};
 
 use crate::{
     Backlog, Books,
@@ -109,7 +109,7 @@ impl Books {
 }
 
 /// Returns the net of the trades of `backlog` that last rolled for lack of cover, and are parked or join `call`.
-/// It reads the terms of the other trades only if a party may be unavailable.
+/// It reads the terms of the other trades only if a party may be unavailable, or an instrument blocked.
 fn net_excluded_trades(
     member: MemberId,
     backlog: &Backlog,
@@ -118,6 +118,8 @@ fn net_excluded_trades(
 ) -> NetTotals {
     let has_unavailable_party =
         account.is_suspended || account.current.availability.values().any(|it| !it);
+    let has_blocked_instrument = call.batch_id <= account.current.last_retirement_batch
+        || account.current.inactive_instruments.values().any(|it| *it == InstrumentStatus::Blocked);
     let joined = Vec::from_iter(call.retried.iter());
     let (mut net, mut indexes) = (Net::default(), Vec::new());
     for (&batch_id, table) in backlog.0.iter().filter(|(_, table)| table.get_summary().has_shortage)
@@ -126,7 +128,10 @@ fn net_excluded_trades(
         let [start, end] =
             [numbers.start, numbers.end].map(|bound| joined.partition_point(|it| *it < bound));
         let joined = &joined[start..end];
-        if has_unavailable_party || Some(batch_id) <= account.current.activation_batch {
+        if has_unavailable_party
+            || has_blocked_instrument
+            || Some(batch_id) <= account.current.activation_batch
+        {
             indexes.extend(table.iter_indexes(|_| true));
         } else {
             let candidates = account.instructions.range(numbers).map(|it| it.0).chain(joined);

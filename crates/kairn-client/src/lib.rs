@@ -32,6 +32,7 @@ mod directory;
 mod error;
 mod event_stream;
 mod execute;
+mod holders;
 mod overdue_call;
 mod query;
 mod server;

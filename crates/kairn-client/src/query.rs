@@ -8,10 +8,10 @@ use kairn_api::{
     proto::{QueryRequest, ReadHistoryRequest},
 };
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchView, CalendarView, CloseTimeline, Digest, DirectoryView,
-    Identity, MemberId, NetworkView, NodeUsage, NodeView, Principal, Query, ReplicaStatus,
-    RequestView, ScheduleSlip, StatementView, StreamId, TradeDate, TradeId, TradeView, decode,
-    encode,
+    AccountView, Answer, AssetId, BatchId, BatchView, CalendarView, CloseTimeline, Digest,
+    DirectoryView, Identity, InstrumentView, MemberId, NetworkView, NodeUsage, NodeView, Principal,
+    Query, ReplicaStatus, RequestView, ScheduleSlip, StatementView, StreamId, TradeDate, TradeId,
+    TradeView, decode, encode,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
@@ -96,6 +96,11 @@ impl Client {
     /// Returns the members that are in default or removed. It needs rules 6. Linearizable.
     pub async fn get_standings(&self) -> Result<kairn_protocol::Standings, ClientError> {
         Ok(send_typed_query!(self, Standings))
+    }
+
+    /// Returns an instrument's status and paying agent. It needs rules 6. Linearizable.
+    pub async fn get_instrument(&self, asset: AssetId) -> Result<InstrumentView, ClientError> {
+        Ok(send_typed_query!(self, Instrument { asset }))
     }
 
     /// Returns the operator's quorum. It needs rules 6. Linearizable.

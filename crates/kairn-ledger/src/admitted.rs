@@ -1,10 +1,10 @@
 //! What `Admission` passes to `Settlement`, and what both answer to signers.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, BusinessDay, Capability,
-    Certificate, CertificateChain, Deposit, Digest, HistoryEpoch, Instruction, InstructionOutcome,
-    MemberId, Outcome, Principal, PublicKey, ReplicaKey, RowResult, Rules, SignedCommand,
-    SplitRequest, TradeAcks, TradeDate, TradeKey, TradeNumber,
+    AssetAction, AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, BusinessDay,
+    Capability, Certificate, CertificateChain, Deposit, Digest, HistoryEpoch, Instruction,
+    InstructionOutcome, MemberId, Outcome, Principal, PublicKey, ReplicaKey, RowResult, Rules,
+    SignedCommand, SplitRequest, TradeAcks, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::{
@@ -223,6 +223,12 @@ pub(crate) enum Effect {
     SetFundingEnabled(MemberId, bool),
     AnnouncePause {
         is_paused: bool,
+    },
+    /// `hand_overs` has the unmatched trades of the instruments that `action` retires.
+    ServiceAssets {
+        action: AssetAction,
+        assets: Vec<AssetId>,
+        hand_overs: Vec<BookChange>,
     },
 }
 

@@ -42,7 +42,7 @@ pub use prepare::{
     PreparedEntry, SignatureCheck, prepare_endorsed_entries, prepare_entries, prepare_entry,
 };
 pub use settlement::{
-    AnswerState, DatedBatch, DefaultRecord, Diverged, Progress, Proposal, Settlement,
+    AnswerState, DatedBatch, DefaultRecord, Diverged, HolderCopy, Progress, Proposal, Settlement,
     SettlementOptions, SettlementOutput, SettlementSnapshot, Step,
 };
 pub use snapshot::{PageIdentity, PageReader, PageWriter};

@@ -11,6 +11,7 @@ use kairn_api::load_secret;
 use kairn_client::WriteObserver;
 use kairn_http::{CertificateTrust, create_client_tls_config};
 use kairn_member::MemberConfig;
+use kairn_protocol::RecordPoint;
 use reqwest::{Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::task::AbortOnDropHandle;
@@ -285,6 +286,19 @@ impl ApiClient {
         trade_date: Option<&str>,
     ) -> Result<TradeDetails, ApiClientError> {
         self.get(&["trade"], &[("trade_id", Some(trade_id)), ("trade_date", trade_date)]).await
+    }
+
+    pub async fn list_holders(
+        &self,
+        isin: &str,
+        batch: RecordPoint,
+    ) -> Result<Holders, ApiClientError> {
+        let record = match batch {
+            RecordPoint::Latest => ("batch", None),
+            RecordPoint::Id(batch_id) => ("batch", Some(batch_id.to_string())),
+            RecordPoint::LastOfDate(date) => ("date", Some(date.to_string())),
+        };
+        self.get(&["holders"], &[("isin", Some(isin.to_owned())), record]).await
     }
 
     pub async fn list_fails(

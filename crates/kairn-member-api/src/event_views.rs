@@ -90,6 +90,13 @@ pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Ve
             trade_number: U64(split.parent.0),
             children: split.children.map(Into::into).into(),
         }),
+        Event::InstrumentsChanged { status, ref assets } => {
+            let isins = assets.iter().map(|asset| names.get_asset_name(*asset)).collect();
+            views.push(EventView::InstrumentsChanged { isins, status: status.to_string() })
+        }
+        Event::CancelledByRetirement { trade } => {
+            views.push(EventView::CancelledByRetirement { trade_number: U64(trade.0) })
+        }
         Event::CancelledWithPredecessor { trade } => {
             views.push(EventView::CancelledWithPredecessor { trade_number: U64(trade.0) })
         }

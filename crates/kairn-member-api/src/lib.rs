@@ -15,6 +15,7 @@ mod families;
 mod freshness;
 #[cfg(test)]
 mod freshness_tests;
+mod holders;
 mod instructions;
 mod monitoring;
 mod names;

@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     account, agreements, batches, commands,
     error::ApiError,
-    events, instructions, monitoring,
+    events, holders, instructions, monitoring,
     order_token::{self, record_request_start},
     problems::track_problems,
     projection,
@@ -62,6 +62,7 @@ fn create_protected_routes(
         .routes(routes!(agreements::get_default_agreement))
         .routes(routes!(batches::list_batches))
         .routes(routes!(batches::list_final_trades))
+        .routes(routes!(holders::list_holders))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
         .merge(projection_routes)
         .routes(routes!(account::get_status))

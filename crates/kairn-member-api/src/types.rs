@@ -1,6 +1,7 @@
 //! The JSON bodies of the API. Members are BICs, and assets are ISINs or the currency code.
 
 mod events;
+mod holders;
 
 use kairn_member::define_keywords;
 use kairn_protocol::Problem;
@@ -13,6 +14,7 @@ pub use kairn_member::statement::views::{
 };
 
 pub use self::events::{ChildView, EventPage, EventView, RolledTrades};
+pub use self::holders::{HolderLine, Holders, PendingTransferLine};
 
 define_keywords! {
     /// `queued`: no answer yet, but the trade is in the durable outbox and will be sent.
@@ -287,7 +289,7 @@ pub struct PendingTradeView {
     /// Why the trade last rolled: `own_cash`, `own_securities`, `counterparty_cash`,
     /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended`, `cancelling`,
     /// `own_unmatched`, `counterparty_unmatched`, `own_not_authorised`, `own_no_answer`, `not_due`,
-    /// `network_closed`, `awaits_predecessor` or `split`.
+    /// `network_closed`, `awaits_predecessor`, `split` or `instrument_blocked`.
     pub roll_reason: Option<String>,
     /// Why the trade waits now: one of the values of `roll_reason`, or `next_batch` if no reason remains.
     #[serde(default)]

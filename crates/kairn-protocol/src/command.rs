@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::signed::{CommandFields, PayloadParts, RequestKey, SignedCommand};
 use crate::{
-    ApprovedCommand, AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest, GatewayId,
-    GatewayInfo, Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, Quorum, ReplicaId,
-    ReplicaInfo, RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction, TradeKey,
-    TradeNumber, TradeReference,
+    ApprovedCommand, AssetAction, AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest,
+    GatewayId, GatewayInfo, Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, Quorum,
+    ReplicaId, ReplicaInfo, RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction,
+    TradeKey, TradeNumber, TradeReference,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -49,7 +49,7 @@ pub enum Command {
     AdmitIssuer { key: PublicKey },
     /// Operator: admits an auditor, which takes the next free id.
     AdmitAuditor { key: PublicKey },
-    /// Operator: lists instruments, which take the next free asset ids in this order.
+    /// Operator, or from rules 6 `issuer` itself: lists instruments, which take the next free asset ids in this order.
     ListInstruments { issuer: IssuerId, isins: Vec<String> },
     /// Operator: suspends or reinstates a member.
     SetSuspended { member: MemberId, is_suspended: bool },
@@ -147,6 +147,8 @@ pub enum Command {
     RemoveMember { member: MemberId },
     /// Operator, from rules 6: names the only key that the `AddRecoveryKey` of `issuer` may register.
     PermitRecoveryKey { issuer: IssuerId, key: PublicKey },
+    /// Issuer, from rules 6: applies `action` to its own `assets`, which are in strictly ascending order.
+    ServiceAssets { action: AssetAction, assets: Vec<AssetId> },
 }
 
 impl Command {
@@ -180,6 +182,7 @@ impl Command {
             | Self::Approved(_)
             | Self::SetQuorum { .. }
             | Self::PermitRecoveryKey { .. }
+            | Self::ServiceAssets { .. }
             | Self::AddRecoveryKey { .. } => Capability::AssetServicing,
             _ => return None,
         })

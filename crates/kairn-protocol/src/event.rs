@@ -8,8 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     AssetAmount, AssetId, BatchId, BusinessDay, Capability, Certificate, CertifiedStatement,
-    DecodeError, EncodedPositions, FundingCall, HistoryEpoch, InstructionOutcome, LogIndex,
-    MemberId, OptionalTerms, Outcome, PublicKey, RequestVersion, SignedCommand, StreamId,
+    DecodeError, EncodedPositions, FundingCall, HistoryEpoch, InstructionOutcome, InstrumentStatus,
+    LogIndex, MemberId, OptionalTerms, Outcome, PublicKey, RequestVersion, SignedCommand, StreamId,
     TradeDate, TradeId, TradeInstruction, TradeNumber, TradeSplit, TradeTerms, codec::read_field,
     decode, decode_sequence, encode_into, trade::serialize_bytes,
 };
@@ -87,6 +87,10 @@ pub enum Event {
     },
     /// Both parties' streams, from rules 6: one party's request has cancelled `trade`, because the other is in default.
     CancelledInDefault { trade: TradeNumber },
+    /// Member stream, from rules 6: the issuer of `assets` has set their status.
+    InstrumentsChanged { status: InstrumentStatus, assets: Vec<AssetId> },
+    /// Both parties' streams, from rules 6: a `Freeze` has cancelled `trade`, because its instrument is retired.
+    CancelledByRetirement { trade: TradeNumber },
 }
 
 /// A trade that another member submitted. `terms` are from the receiver's side.

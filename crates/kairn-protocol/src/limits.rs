@@ -47,3 +47,5 @@ pub const MAX_SPLITS: u16 = 100;
 pub const MAX_OFFICERS: usize = 16;
 /// The most by which an approved command's version exceeds the last, so that no command uses up the versions.
 pub const MAX_APPROVAL_VERSION_GAP: u64 = 1 << 44;
+/// The assets of one [`crate::Command::ServiceAssets`]. Every member's stream gets that list.
+pub const MAX_SERVICED_ASSETS: usize = 1024;

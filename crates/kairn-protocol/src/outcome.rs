@@ -50,6 +50,10 @@ pub enum Receipt {
     InstructionOutcomes(Vec<InstructionOutcome>),
     /// One result for each item of a `SplitTrades`.
     Splits(Vec<Result<TradeSplit, SplitRejection>>),
+    /// For a `ServiceAssets`: the collecting batch, from which a status applies, and after which holders are recorded.
+    Effective {
+        batch_id: BatchId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +158,12 @@ pub enum TradeRejection {
         "after does not name an accepted trade of the same two parties in the retention window"
     )]
     UnknownPredecessor,
+    #[error("the issuer has retired the instrument")]
+    InstrumentRetired,
+    #[error(
+        "a trade_id that starts with KDIST/ is reserved for a payment by the paying agent of the ISIN that follows"
+    )]
+    ReservedTradeId,
 }
 
 /// Why a command was rejected.
@@ -223,6 +233,8 @@ pub enum Rejection {
     MemberInDefault,
     #[error("member {0} is removed, or is being removed")]
     MemberRemoved(MemberId),
+    #[error("asset {0} is retired")]
+    InstrumentRetired(AssetId),
 }
 
 impl Rejection {
@@ -235,6 +247,7 @@ impl Rejection {
     ) -> String {
         let (number, name) = match *self {
             Self::NotIssuer(asset)
+            | Self::InstrumentRetired(asset)
             | Self::SupplyExceeded(asset)
             | Self::StandingCapExceeded(asset) => {
                 (format!("asset {asset}"), get_asset_name(asset).map(str::to_owned))

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Agreement, AssetAmount, AssetId, BatchId, BatchReport, CalendarView, Certificate,
-    CertifiedStatement, CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch, IssuerId,
-    LogIndex, MemberId, NodeEpoch, NodeId, NodeUsage, Outcome, Parameters, Principal, QuorumView,
-    ReplicaId, ReplicaInfo, ScheduleSlip, StorageStatus, TradeDate, TradeId, TradeNumber,
+    CertifiedStatement, CloseTimeline, Digest, FundingCall, GatewayView, HistoryEpoch,
+    HolderRecord, InstrumentView, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId, NodeUsage,
+    Outcome, Parameters, Principal, QuorumView, RecordPoint, ReplicaId, ReplicaInfo, ScheduleSlip,
+    StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -79,6 +80,10 @@ pub enum Query {
     Quorum,
     /// From rules 6: the members that are in default or removed. Linearizable.
     Standings,
+    /// From rules 6: an instrument's status and paying agent. Linearizable.
+    Instrument { asset: AssetId },
+    /// From rules 6: the holders of `asset`, for its issuer and its paying agent only. Linearizable.
+    Holders { asset: AssetId, batch: RecordPoint },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -120,6 +125,9 @@ pub enum Answer {
     Calendar(CalendarView),
     Quorum(QuorumView),
     Standings(Standings),
+    Instrument(InstrumentView),
+    /// `None` if the answering replica has no such record. Another may have it.
+    Holders(Option<HolderRecord>),
 }
 
 /// All these members are suspended.

@@ -162,7 +162,7 @@ define_capabilities! {
         DefaultAgreement,
         /// [`crate::OptionalTerms`], the calendar and splits.
         BusinessDay,
-        /// The operator's [`crate::Quorum`], issuers' recovery keys, and the close-out of a default.
+        /// The operator's [`crate::Quorum`], the close-out of a default, and issuers' own commands.
         AssetServicing,
         /// A trade joins a batch only once it can settle, and a close's work follows its changes.
         EligibleTrades,

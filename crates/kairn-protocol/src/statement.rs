@@ -47,11 +47,13 @@ pub enum RollReason {
     AwaitsPredecessor,
     /// From rules 6: two children have replaced the trade. A later statement lists it in `cancelled`.
     Split,
+    /// From rules 6: the issuer has blocked or retired the instrument.
+    InstrumentBlocked,
 }
 
 impl RollReason {
     /// Every reason, in ascending order, which is the order of the discriminants.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::OwnCash,
         Self::OwnSecurities,
         Self::CounterpartyCash,
@@ -68,6 +70,7 @@ impl RollReason {
         Self::NetworkClosed,
         Self::AwaitsPredecessor,
         Self::Split,
+        Self::InstrumentBlocked,
     ];
 
     /// Returns whether the trade rolled because the party that is given this reason lacked cover.

@@ -14,6 +14,8 @@ mod error;
 mod fault_control;
 mod faults;
 mod gateway_usage;
+mod holder_records;
+mod holder_writer;
 mod leader;
 mod maintenance;
 mod memory;

@@ -12,7 +12,7 @@ use kairn_coordinator::flow::fit_batch_to_memory;
 use kairn_gateway::broadcast::BroadcastStore;
 use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
-use kairn_storage::{History, HistoryOptions};
+use kairn_storage::{History, HistoryOptions, HolderFiles};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     runtime::Handle,
@@ -22,7 +22,10 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
-    ReplicaConfig, ReplicaError, backup, durability, fault_control, leader, maintenance, memory,
+    ReplicaConfig, ReplicaError, backup, durability, fault_control,
+    holder_records::HolderRecords,
+    holder_writer::write_holder_records,
+    leader, maintenance, memory,
     monitoring::Console,
     node::Node,
     peer::{self, PeerTable},
@@ -184,6 +187,10 @@ pub(crate) async fn run_replica_with_console(
         id,
         key: key.clone(),
         network_id,
+        holder_records: HolderRecords::new(HolderFiles::new(
+            &environment,
+            config.data_directory.join("holders"),
+        )),
         usage: environment.record_usage(),
         environment,
         core_count,
@@ -258,6 +265,7 @@ pub(crate) async fn run_replica_with_console(
         node.environment.spawn_background_worker(name, supervisor.supervise(worker));
     };
     spawn_background("snapshot", snapshot::build_snapshots(node.clone()).boxed());
+    spawn_background("holders", write_holder_records(node.clone()).boxed());
     spawn_background("backfill", durability::backfill_history(node.clone()).boxed());
     spawn_background("archive", durability::maintain_archive(node.clone()).boxed());
     spawn_background("directories", durability::monitor_directories(node.clone()).boxed());

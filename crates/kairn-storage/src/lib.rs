@@ -9,6 +9,7 @@ mod error;
 mod files;
 mod format;
 mod history;
+mod holder_files;
 mod id_codec;
 mod log;
 mod packing;
@@ -26,6 +27,7 @@ pub use history::{
     Candidate, Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage, Tier,
     Verdict, VerifiedImport,
 };
+pub use holder_files::{HolderFile, HolderFiles};
 pub use log::{EntryLocator, Log, LogOptions, compute_unpadded_length};
 pub use snapshot::{
     Download, FileInfo, FileWriter, Manifest, PageFileWriter, PageFiles, Snapshot, SnapshotStore,

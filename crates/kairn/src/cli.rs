@@ -44,6 +44,10 @@ pub enum Command {
     Supply(SessionArgs),
     /// Issuer: list the deposits and redemptions of its assets, from a cursor
     Movements(issuer::MovementsArgs),
+    /// Issuer or paying agent: list an asset's holders after a final batch, and the pending trades in it
+    Holders(holders::HoldersArgs),
+    /// Issuer: list, block and retire instruments, name their paying agent, and record their holders
+    Asset(asset::AssetArgs),
     /// Operator: admit, list, suspend, schedule, and change parameters and replicas
     Operator(operator::OperatorArgs),
     /// Generate a key, and for a member also a recovery key and an admission request
@@ -85,6 +89,8 @@ impl Command {
             Self::Deposit(args) => deposit::run(args, output),
             Self::Supply(args) => issuer::show_supply(args, output),
             Self::Movements(args) => issuer::list_movements(args, output),
+            Self::Holders(args) => holders::list_holders(args, output),
+            Self::Asset(args) => asset::run(args, output),
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Key(args) => key::run(args, output),

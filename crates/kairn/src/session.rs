@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, load_key};
 use kairn_client::Client;
-use kairn_protocol::find_by_bic;
+use kairn_protocol::{find_by_bic, is_valid_isin};
 
 use crate::exit::WRITES;
 
@@ -115,6 +115,11 @@ impl SessionArgs {
                 .with_write_observer(&WRITES)
         }))
     }
+}
+
+/// In a test network, the central bank issues cash and the depository issues all instruments.
+pub fn choose_issuer_role(asset: &str) -> &'static str {
+    if is_valid_isin(asset) { "depository" } else { "central-bank" }
 }
 
 /// Creates clients with the same key that share no connection.

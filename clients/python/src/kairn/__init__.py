@@ -16,6 +16,7 @@ from .errors import (
     VerificationError,
 )
 from .events import (
+    CancelledByRetirement,
     CancelledWithPredecessor,
     ConflictHeld,
     Deposited,
@@ -23,6 +24,7 @@ from .events import (
     EventPage,
     FundingCalled,
     Instructed,
+    InstrumentsChanged,
     MatchChanged,
     PauseChanged,
     Restored,
@@ -35,7 +37,16 @@ from .events import (
     UnknownEvent,
     Withdrawn,
 )
-from .issuer import AssetSupply, IssuerClient, MovementPage, Supply, SupplyMovement
+from .issuer import (
+    AssetSupply,
+    Holder,
+    Holders,
+    IssuerClient,
+    MovementPage,
+    PendingTransfer,
+    Supply,
+    SupplyMovement,
+)
 from .models import (
     AcceptedTrade,
     Agreement,
@@ -92,6 +103,7 @@ __all__ = [
     "AuthenticationError",
     "BalanceLine",
     "Balances",
+    "CancelledByRetirement",
     "CancelledWithPredecessor",
     "ChildTrade",
     "ConflictHeld",
@@ -106,11 +118,14 @@ __all__ = [
     "FinalTrade",
     "FundingCall",
     "FundingCalled",
+    "Holder",
+    "Holders",
     "Holding",
     "Instructed",
     "Instruction",
     "InstructionFailure",
     "InstructionReport",
+    "InstrumentsChanged",
     "IssuerClient",
     "KairnError",
     "Limit",
@@ -126,6 +141,7 @@ __all__ = [
     "PendingLine",
     "PendingPage",
     "PendingTrade",
+    "PendingTransfer",
     "Position",
     "Problem",
     "ProjectedAsset",

@@ -83,6 +83,21 @@ class CancelledWithPredecessor(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class InstrumentsChanged(Event):
+    """The issuer has set the status of these instruments: `active`, `blocked` or `retired`."""
+
+    isins: list[str]
+    status: str
+
+
+@dataclass(frozen=True, slots=True)
+class CancelledByRetirement(Event):
+    """The trade's instrument is retired. A later `Settled` lists the trade in `cancelled`."""
+
+    trade_number: int
+
+
+@dataclass(frozen=True, slots=True)
 class PauseChanged(Event):
     is_paused: bool
 
@@ -157,6 +172,8 @@ EVENT_TYPES: dict[str, type[Event]] = {
     "conflict_held": ConflictHeld,
     "trade_split": TradeSplit,
     "cancelled_with_predecessor": CancelledWithPredecessor,
+    "instruments_changed": InstrumentsChanged,
+    "cancelled_by_retirement": CancelledByRetirement,
     "pause_changed": PauseChanged,
     "restored": Restored,
     "funding_called": FundingCalled,

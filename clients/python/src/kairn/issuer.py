@@ -3,6 +3,7 @@
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import date
 from os import PathLike
 from typing import Literal
 
@@ -42,6 +43,36 @@ class MovementPage:
 
 
 @dataclass(frozen=True, slots=True)
+class Holder:
+    member: str
+    balance: int
+
+
+@dataclass(frozen=True, slots=True)
+class PendingTransfer:
+    """What a matched trade has yet to move of the asset, from `sender` to `receiver`."""
+
+    trade_number: int
+    sender: str
+    receiver: str
+    quantity: int
+    settlement_date: date | None
+    is_due: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Holders:
+    """The balances of `holders` are those after `batch_id`, and sum to `supply`."""
+
+    asset: str
+    batch_id: int
+    business_date: date
+    supply: int
+    holders: list[Holder]
+    pending_trades: list[PendingTransfer]
+
+
+@dataclass(frozen=True, slots=True)
 class IssuerClient:
     """`network` is a `network.toml` or its directory, and `key_file` the issuer's private key."""
 
@@ -56,6 +87,14 @@ class IssuerClient:
         """Yield the deposits and redemptions from the cursor up to now. 0 is the genesis."""
         for line in self._run_command("movements", f"--after={after}"):
             yield decode_json(line, MovementPage)
+
+    def get_holders(
+        self, asset: str, *, batch_id: int | None = None, business_date: date | None = None
+    ) -> Holders:
+        """Return the holders after a recorded batch, a date's last batch, or else the latest."""
+        values = {"batch": batch_id, "date": business_date}
+        options = [f"--{name}={value}" for name, value in values.items() if value is not None]
+        return decode_json(b"".join(self._run_command("holders", asset, *options)), Holders)
 
     def _run_command(self, *arguments: str) -> Iterator[bytes]:
         options = ("--json", "--network", self.network, "--key", self.key_file)

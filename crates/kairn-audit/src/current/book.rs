@@ -14,6 +14,7 @@ use kairn_protocol::{
 use super::{
     PartyRecord,
     backlog::{Backlog, Blocker},
+    instruments::Servicing,
 };
 use crate::{
     Auditor,
@@ -184,8 +185,9 @@ pub(crate) struct Book {
     pub(super) deferrals: HashMap<MemberId, BTreeMap<Option<MemberId>, (u64, Deferral)>>,
     /// The members that have not reported the rules since their activation.
     pub(crate) outdated_members: BTreeSet<MemberId>,
-    /// Whether a member has become available since the last `Freeze`.
-    pub(super) has_new_available_member: bool,
+    /// Whether a member has become available, or an instrument was unblocked, since the last `Freeze`.
+    pub(super) has_lifted_cause: bool,
+    pub(crate) servicing: Servicing,
 }
 
 impl Book {
@@ -196,6 +198,15 @@ impl Book {
             self.numbers.get(&(TradeIdentity::Migrated(hash), party))
         });
         self.trades.get(number?)
+    }
+
+    /// Returns the numbers in no particular order.
+    pub(super) fn list_numbers(&self, is_listed: impl Fn(&BookTrade) -> bool) -> Vec<TradeNumber> {
+        self.trades
+            .values()
+            .filter(|entry| is_listed(entry))
+            .map(|entry| entry.trade.number)
+            .collect()
     }
 
     pub(super) fn get_trade_mut(&mut self, number: TradeNumber) -> &mut BookTrade {

@@ -39,8 +39,12 @@ impl Auditor {
             Some([AwaitsPredecessor; 2])
         } else if parties.iter().any(|party| !self.is_available(*party)) {
             Some([Suspended; 2])
+        } else if entry.state != TradeState::Parked {
+            None
+        } else if self.book.servicing.is_blocked(entry.trade.instrument) {
+            Some([InstrumentBlocked; 2])
         } else {
-            (self.book.is_closed && entry.state == TradeState::Parked).then_some([NetworkClosed; 2])
+            self.book.is_closed.then_some([NetworkClosed; 2])
         }
     }
 
@@ -54,7 +58,7 @@ impl Auditor {
         }
     }
 
-    fn park_trade(&mut self, number: TradeNumber, reasons: [RollReason; 2]) {
+    pub(super) fn park_trade(&mut self, number: TradeNumber, reasons: [RollReason; 2]) {
         let entry = self.book.get_trade_mut(number);
         let due_date = match reasons[0] {
             reason if entry.is_parked_by(reason) => None,
@@ -70,8 +74,7 @@ impl Auditor {
     }
 
     fn update_trades(&mut self, is_affected: impl Fn(&BookTrade) -> bool) {
-        let affected = self.book.trades.values().filter(|entry| is_affected(entry));
-        let numbers: Vec<_> = affected.map(|entry| entry.trade.number).collect();
+        let numbers = self.book.list_numbers(is_affected);
         numbers.into_iter().for_each(|number| self.update_eligibility(number));
     }
 
@@ -83,7 +86,7 @@ impl Auditor {
     ) -> Check {
         let is_available = self.is_available(member);
         if is_available {
-            self.book.has_new_available_member = true;
+            self.book.has_lifted_cause = true;
         } else {
             self.update_trades(|entry| {
                 matches!(entry.state, TradeState::Joined(_) | TradeState::Waiting(_))
@@ -108,8 +111,13 @@ impl Auditor {
         } else {
             self.update_due_trades();
         }
-        if std::mem::take(&mut self.book.has_new_available_member) {
-            self.update_trades(|entry| entry.is_parked_by(RollReason::Suspended));
+        if std::mem::take(&mut self.book.has_lifted_cause) {
+            let numbers = self.book.list_numbers(|entry| {
+                (entry.is_parked_by(RollReason::Suspended)
+                    || entry.is_parked_by(RollReason::InstrumentBlocked))
+                    && get_parties(&entry.trade).iter().all(|party| self.is_available(*party))
+            });
+            numbers.into_iter().for_each(|number| self.update_eligibility(number));
         }
         self.book.is_closed |= business_day.is_some_and(|day| day.is_last);
         self.book.batches.entry(batch_id).or_default().is_frozen = true;

@@ -76,25 +76,31 @@ impl Auditor {
         self.book.links.successors.remove(&root.trade.number).unwrap_or_default()
     }
 
-    fn cancel_successors(&mut self, mut successors: Vec<TradeNumber>, notices: &mut Notices) {
+    /// Returns the successors that must be cancelled too.
+    pub(super) fn cancel_for_both_parties(&mut self, number: TradeNumber) -> Vec<TradeNumber> {
+        let records = self.book.get_trade_mut(number).records.get_or_insert_default();
+        records.iter_mut().for_each(|record| record.has_cancel = true);
+        self.update_eligibility(number);
+        self.record_cancellation(number)
+    }
+
+    pub(super) fn cancel_successors(
+        &mut self,
+        mut successors: Vec<TradeNumber>,
+        notices: &mut Notices,
+    ) {
         let mut cancelled = Vec::new();
         while let Some(successor) = successors.pop() {
             for number in self.book.list_parts(successor) {
                 let entry = self.book.get_trade_mut(number);
                 if !entry.is_cancelled() {
-                    entry
-                        .records
-                        .get_or_insert_default()
-                        .iter_mut()
-                        .for_each(|it| it.has_cancel = true);
                     cancelled.push((number, get_parties(&entry.trade)));
                     if let (TradeIdentity::Exact((date, _)), Some(awaited)) =
                         (entry.identity, entry.get_awaited_match())
                     {
                         self.book.links.cancelled_unmatched.insert(number, (date, awaited));
                     }
-                    successors.extend(self.record_cancellation(number));
-                    self.update_eligibility(number);
+                    successors.extend(self.cancel_for_both_parties(number));
                 }
             }
         }

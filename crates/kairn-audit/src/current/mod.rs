@@ -6,11 +6,13 @@ mod calls;
 mod close;
 mod eligibility;
 mod instructions;
+mod instruments;
 mod links;
 mod priority;
 mod record;
 mod rows;
 mod selection;
+mod servicing;
 mod splits;
 
 pub(crate) use self::{

@@ -192,13 +192,18 @@ impl Auditor {
 
         let [own_record, other_record] = [submitter, counterparty]
             .map(|party| self.book.id_records.get(&party).and_then(|records| records.get(&id)));
-        let rejection = is_future.then_some(TradeRejection::DateOutsideWindow).or_else(|| {
+        let is_distribution = row.trade_id.find_distribution_isin().is_some();
+        let rejection = is_future.then_some(TradeRejection::DateOutsideWindow);
+        let rejection = rejection.or_else(|| {
+            self.book.servicing.find_rejection(submitter, &row.trade_id, (&fields.terms, kind))
+        });
+        let rejection = rejection.or_else(|| {
             let has_padded_id = !fields.ignores_conflict && is_padded(&row.trade_id);
             let withdrawals =
                 [own_record, other_record].map(|it| it.is_some_and(|it| it.record.has_cancel));
             self.find_new_trade_rejection(
                 (submitter, counterparty),
-                fields.terms.amount,
+                (!is_distribution).then_some(fields.terms.amount),
                 has_padded_id,
                 withdrawals,
             )
@@ -219,6 +224,7 @@ impl Auditor {
                     || row.needs_consent()
                     || self.is_recovering(submitter)
                     || own_record.is_some_and(|record| record.needs_match);
+                let is_unmatched = is_unmatched && !is_distribution;
                 RowResult::Accepted { number: self.get_next_number(), is_unmatched }
             }
         };

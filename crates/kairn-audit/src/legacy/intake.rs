@@ -204,7 +204,7 @@ impl Auditor {
         let withdrawals = [is_withdrawn || decoded.adds_no_trade, is_withdrawn_by_counterparty];
         self.find_new_trade_rejection(
             row.get_agreement(),
-            row.trade.amount,
+            Some(row.trade.amount),
             has_padded_id,
             withdrawals,
         )

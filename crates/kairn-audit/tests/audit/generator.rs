@@ -3,6 +3,7 @@
 
 mod business_day;
 mod rules_6;
+mod servicing;
 
 use std::collections::BTreeMap;
 
@@ -37,11 +38,15 @@ struct Generator {
     has_business_steps: bool,
     dated_rows: Vec<business_day::DatedRow>,
     splits: Vec<TradeSplit>,
+    has_servicing_steps: bool,
+    /// The balances that the ledger first gave for each batch and asset.
+    holders: BTreeMap<(BatchId, AssetId), Vec<(MemberId, u64)>>,
 }
 
 pub const FIRST_RULES_5_SEED: u64 = 120;
 pub const FIRST_RULES_6_SEED: u64 = 240;
 pub const FIRST_BUSINESS_DAY_SEED: u64 = 1_000_000;
+pub const FIRST_SERVICING_SEED: u64 = 2_000_000;
 
 /// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
 /// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4. From
@@ -72,6 +77,8 @@ pub fn generate_history(seed: u64) -> Network {
         has_business_steps: seed >= FIRST_BUSINESS_DAY_SEED,
         dated_rows: Vec::new(),
         splits: Vec::new(),
+        has_servicing_steps: seed >= FIRST_SERVICING_SEED,
+        holders: BTreeMap::new(),
     };
     for step in 0..STEP_COUNT {
         if (seed % 3 == 2 || target_rules == 6) && step == STEP_COUNT / 4 {
@@ -90,6 +97,12 @@ pub fn generate_history(seed: u64) -> Network {
 
 impl Generator {
     fn apply_step(&mut self) {
+        if self.has_servicing_steps {
+            self.check_holders();
+            if self.rng.random_bool(0.08) {
+                return self.apply_servicing_step();
+            }
+        }
         if self.has_business_steps
             && self.network.has_ordered_streams()
             && self.rng.random_bool(0.75)

@@ -7,7 +7,9 @@ use kairn_audit::Auditor;
 use kairn_protocol::*;
 
 use crate::{
-    generator::{FIRST_BUSINESS_DAY_SEED, FIRST_RULES_6_SEED, generate_history},
+    generator::{
+        FIRST_BUSINESS_DAY_SEED, FIRST_RULES_6_SEED, FIRST_SERVICING_SEED, generate_history,
+    },
     history::audit_chunks,
     network::{Network, derive_key},
 };
@@ -31,6 +33,10 @@ const EXPECTED_BUSINESS_DAY_VARIANTS: &str = "RulesActivated SetCalendar Confirm
     ChildInstructed CancelledWithPredecessor NotDue NetworkClosed AwaitsPredecessor Split InvalidSettlementDate \
     AmountNotAllowed SecuritiesNotAllowed UnknownPredecessor ConflictingTerms Reserved AlreadySplit NotSeller \
     PartialNotAllowed Unmatched InvalidQuantity ChildWithoutCash OwnCash OwnSecurities";
+
+/// Those that the histories with issuers' commands must include.
+const EXPECTED_SERVICING_VARIANTS: &str = "InstrumentsChanged InstrumentBlocked CancelledByRetirement \
+    InstrumentRetired ReservedTradeId KDIST ListInstruments RecordHolders SetPayingAgent NotIssuer";
 
 /// Returns text with the variant names of `event`, and of what it holds.
 fn describe_event(event: &Event) -> String {
@@ -67,6 +73,12 @@ fn list_seeds(first_seed: u64) -> Range<u64> {
 fn every_history_of_business_days_passes() {
     let seeds = list_seeds(FIRST_BUSINESS_DAY_SEED);
     audit_histories(seeds, EXPECTED_BUSINESS_DAY_VARIANTS, Capability::BusinessDay.first_rules());
+}
+
+#[test]
+fn every_history_with_blocks_retirements_and_distributions_passes() {
+    let seeds = list_seeds(FIRST_SERVICING_SEED);
+    audit_histories(seeds, EXPECTED_SERVICING_VARIANTS, Capability::AssetServicing.first_rules());
 }
 
 #[test]

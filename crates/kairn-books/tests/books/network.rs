@@ -164,6 +164,11 @@ impl Network {
     }
 
     pub fn deposit(&mut self, member: MemberId, asset: AssetId, amount: u64) {
+        if self.ledger.admission().directory().get_instrument(asset).status
+            == InstrumentStatus::Retired
+        {
+            return;
+        }
         let issuer = Principal::Issuer(IssuerId((asset != AssetId::CASH).into()));
         self.execute_unsigned(issuer, &Command::Deposit(vec![Deposit { member, asset, amount }]));
     }

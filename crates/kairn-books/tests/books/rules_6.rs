@@ -98,6 +98,21 @@ impl History {
         self.network.execute_versioned(member, version, &command);
     }
 
+    fn change_instrument_status(&mut self) {
+        use InstrumentStatus::*;
+        let asset = AssetId(self.rng.random_range(1..=INSTRUMENT_COUNT));
+        let status = *[Active, Active, Active, Active, Blocked, Blocked, Blocked, Retired]
+            .choose(&mut self.rng)
+            .unwrap();
+        if self.network.ledger.admission().directory().get_instrument(asset).status != Retired {
+            let command = Command::ServiceAssets {
+                action: AssetAction::SetStatus(status),
+                assets: vec![asset],
+            };
+            self.network.execute_unsigned(Principal::Issuer(IssuerId(1)), &command);
+        }
+    }
+
     fn check_books(&mut self) {
         for (stream, [running, restarted]) in self.network.streams.iter().zip(&mut self.books) {
             let is_restart = self.rng.random_ratio(1, 10);
@@ -164,9 +179,14 @@ impl History {
             self.network.settle();
         });
         self.check_books();
+        let directory = self.network.ledger.admission().directory();
         let list_parked = |[books, _]: &[Books; 2]| {
             let is_parked = |pending: &PendingTrade| {
-                books.find_parking_reason(pending).is_some_and(|it| it != RollReason::Cancelling)
+                let instrument = directory.get_instrument(pending.trade.terms.instrument);
+                instrument.status != InstrumentStatus::Retired
+                    && books
+                        .find_parking_reason(pending)
+                        .is_some_and(|it| it != RollReason::Cancelling)
             };
             Vec::from_iter(
                 books.iter_pending(TradeNumber(0)).filter(is_parked).map(|it| it.trade.number),
@@ -230,7 +250,7 @@ fn describe_books(books: &Books) -> String {
 }
 
 /// Returns the roll reasons that the statements of rules 6 gave.
-fn run_history(seed: u64, rules_version: u32) -> BTreeSet<RollReason> {
+fn run_history(seed: u64, rules_version: u32, has_blocks: bool) -> BTreeSet<RollReason> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let is_readmission_enabled = rng.random_ratio(3, 4);
     let network = Network::with_rules(
@@ -246,6 +266,7 @@ fn run_history(seed: u64, rules_version: u32) -> BTreeSet<RollReason> {
         let History { network, trades, rng, .. } = &mut history;
         match rng.random_range(0..3) {
             _ if step == 250 && rules_version < 6 => network.activate_rules_6(),
+            _ if has_blocks && step % 40 == 39 => history.change_instrument_status(),
             0 if network.is_current() => history.apply_current_command(),
             0 => apply_rules_4_command(network, trades, rng),
             _ => apply_random_step(network, trades, rng),
@@ -263,20 +284,29 @@ fn run_history(seed: u64, rules_version: u32) -> BTreeSet<RollReason> {
     statements.flat_map(|statement| statement.rolled).map(|(reason, _)| reason).collect()
 }
 
-fn check_histories(rules_version: u32) {
+fn check_histories(rules_version: u32, has_blocks: bool) {
     let reasons = (0..get_fuzz_seed_count(6)).flat_map(|seed| {
         println!("seed {seed}");
-        run_history(seed, rules_version)
+        run_history(seed, rules_version, has_blocks)
     });
-    assert_eq!(Vec::from_iter(BTreeSet::from_iter(reasons)), RollReason::ALL[..10]);
+    let expected = RollReason::ALL
+        .into_iter()
+        .take(10)
+        .chain(has_blocks.then_some(RollReason::InstrumentBlocked));
+    assert_eq!(BTreeSet::from_iter(reasons), expected.collect());
 }
 
 #[test]
 fn books_follow_random_histories_from_a_genesis() {
-    check_histories(6);
+    check_histories(6, false);
+}
+
+#[test]
+fn books_follow_random_histories_with_blocks_and_retirements() {
+    check_histories(6, true);
 }
 
 #[test]
 fn books_follow_random_histories_across_the_activation() {
-    check_histories(5);
+    check_histories(5, false);
 }

@@ -90,6 +90,7 @@ fn get_pending_code(wait_reason: &str) -> &'static str {
         "counterparty_hold" => "PRCY",
         "next_batch" | "not_due" | "network_closed" => "FUTU",
         "awaits_predecessor" => "LINK",
+        "instrument_blocked" => "BLOC",
         "split" => "PART",
         _ => "OTHR",
     }

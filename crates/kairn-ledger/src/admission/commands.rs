@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, ApprovedCommand, AssetAmount, AssetId, BatchAuthorisation, Capability, Command,
-    Deposit, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt, ReferencedDeposit,
-    Rejection, RequestVersion, Rules, TradeNumber, is_valid_deposit_reference,
+    Agreement, ApprovedCommand, AssetAction, AssetAmount, AssetId, BatchAuthorisation, Capability,
+    Command, Deposit, InstrumentStatus, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt,
+    ReferencedDeposit, Rejection, RequestVersion, Rules, TradeNumber, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_BATCH_TRADES, MAX_COMMAND_ITEMS},
 };
 
@@ -86,6 +86,24 @@ impl Admission {
             (Principal::Issuer(issuer), Command::AddRecoveryKey { key }) => {
                 self.get_directory_mut().add_recovery_key(issuer, key)?;
                 Ok(decide_done(Effect::None))
+            }
+            (Principal::Issuer(signer), command @ Command::ListInstruments { issuer, .. })
+                if signer == issuer && self.get_active_rules().has(Capability::AssetServicing) =>
+            {
+                self.execute_operator_command(command)
+            }
+            (Principal::Issuer(issuer), Command::ServiceAssets { action, assets }) => {
+                self.get_directory_mut().service_assets(issuer, action, &assets)?;
+                let hand_overs = match action {
+                    AssetAction::SetStatus(InstrumentStatus::Retired) => {
+                        self.get_intake_mut().unmatched.hand_over_instruments(&assets)
+                    }
+                    _ => Vec::new(),
+                };
+                let receipt =
+                    Receipt::Effective { batch_id: self.pipeline.state.collecting_batch() };
+                let effect = Effect::ServiceAssets { action, assets, hand_overs };
+                Ok(Action::Decided(Outcome::Applied(receipt), effect))
             }
             (Principal::Issuer(issuer), Command::Deposit(deposits)) => {
                 self.check_deposits(issuer, deposits.iter())?;
@@ -390,9 +408,9 @@ impl Admission {
         check_item_count(deposits.len())?;
         for deposit in deposits {
             self.directory.check_not_removed(deposit.member)?;
-            self.directory.check_asset(deposit.asset)?;
-            if self.directory.get_issuer(deposit.asset) != Some(issuer) {
-                return Err(Rejection::NotIssuer(deposit.asset));
+            self.directory.check_issuer_of(issuer, deposit.asset)?;
+            if self.directory.is_retired(deposit.asset) {
+                return Err(Rejection::InstrumentRetired(deposit.asset));
             }
         }
         Ok(())

@@ -497,6 +497,7 @@ impl Admission {
         sections.insert("quorum", &self.directory.quorum);
         sections.insert("permitted_recovery_keys", &self.directory.permitted_recovery_keys);
         sections.insert("standings", &self.directory.standings);
+        sections.insert("servicing", &self.directory.servicing);
         let mut writer =
             SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, self.intake.is_some())?
                 .with_pages(pages);
@@ -525,6 +526,7 @@ impl Admission {
         directory.quorum = sections.take("quorum")?;
         directory.permitted_recovery_keys = sections.take("permitted_recovery_keys")?;
         directory.standings = sections.take("standings")?;
+        directory.servicing = sections.take("servicing")?;
         let admission = Self {
             directory: Arc::new(directory),
             pipeline,

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, Command, GatewayId, MemberId, NodeEpoch, Principal, Rejection, ReplicaId,
-    RequestVersion,
+    AssetAction, AssetId, Command, GatewayId, InstrumentStatus, MemberId, NodeEpoch, Principal,
+    Rejection, ReplicaId, RequestVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,14 +27,26 @@ pub(super) enum Subject {
     DefaultAgreement,
     Calendar,
     ConfirmedTime,
+    InstrumentBlock(AssetId),
+    PayingAgent(AssetId),
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
 fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
-    use Principal::{IssuerRecovery, Member, Operator, Recovery, Replica};
+    use Principal::{Issuer, IssuerRecovery, Member, Operator, Recovery, Replica};
     vec![match (signer, command) {
         (Member(_), Command::SetAgreements(agreements)) => {
             return agreements.iter().map(|it| Subject::Agreement(it.submitter)).collect();
+        }
+        (Issuer(_), Command::ServiceAssets { action, assets }) => {
+            let create_subject = match action {
+                AssetAction::RecordHolders | AssetAction::SetStatus(InstrumentStatus::Retired) => {
+                    return Vec::new();
+                }
+                AssetAction::SetStatus(_) => Subject::InstrumentBlock,
+                AssetAction::SetPayingAgent(_) => Subject::PayingAgent,
+            };
+            return assets.iter().copied().map(create_subject).collect();
         }
         (Member(_), Command::SetDefaultAgreement(_)) => Subject::DefaultAgreement,
         (Member(_), Command::Revoke { asset }) => Subject::Revocation(*asset),

@@ -4,6 +4,7 @@ mod gateways;
 mod quorum;
 mod registration;
 mod replicas;
+mod servicing;
 mod standing;
 
 use std::{
@@ -18,7 +19,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::{quorum::QuorumState, replicas::Replica};
+use self::{quorum::QuorumState, replicas::Replica, servicing::Servicing};
 use crate::{member_table::iter_member_ids, validate_parameters};
 
 /// A [`Genesis`] with which no network can run.
@@ -48,13 +49,15 @@ pub struct Directory {
     /// A snapshot holds them in a section of their own.
     #[serde(skip)]
     pub(crate) gateways: BTreeMap<GatewayId, GatewayInfo>,
-    /// These three also have sections.
+    /// These four also have sections.
     #[serde(skip)]
     pub(crate) quorum: QuorumState,
     #[serde(skip)]
     pub(crate) standings: Standings,
     #[serde(skip)]
     pub(crate) permitted_recovery_keys: BTreeMap<IssuerId, PublicKey>,
+    #[serde(skip)]
+    pub(crate) servicing: Arc<Servicing>,
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
@@ -114,6 +117,7 @@ impl Directory {
             quorum: QuorumState::default(),
             standings: Standings::default(),
             permitted_recovery_keys: BTreeMap::new(),
+            servicing: Arc::default(),
             names_digest: OnceLock::new(),
             member_keys: OnceLock::new(),
         };

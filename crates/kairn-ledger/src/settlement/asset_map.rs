@@ -48,6 +48,10 @@ impl AssetMap {
         self.non_zero_count == 0
     }
 
+    pub fn count_amounts(&self) -> usize {
+        self.non_zero_count
+    }
+
     /// Returns the non-zero amounts in ascending order of asset.
     pub fn iter(&self) -> impl Iterator<Item = (AssetId, u64)> {
         let mut sparse: Vec<_> =

@@ -21,6 +21,7 @@ use kairn_protocol::{
     Genesis, MemberBacklog, MemberId, TradeDate, TradeNumber,
 };
 
+pub use self::current::HolderCopy;
 pub use self::progress::{
     AnswerState, DatedBatch, DefaultRecord, Diverged, Progress, Proposal, SettlementOptions,
     SettlementOutput, Step,
@@ -201,6 +202,24 @@ impl Settlement {
 
     pub fn get_supply(&self, asset: AssetId) -> u64 {
         self.register().supplies.get(asset)
+    }
+
+    /// Returns the holders of `asset` after the last settled batch. It is `None` until a batch of rules 6 has
+    /// settled, and between `CloseFunding` and `Settle`.
+    pub fn copy_holders(&self, asset: AssetId) -> Option<HolderCopy> {
+        match &self.0 {
+            ByRules::Current(state) => state.copy_holders(Some([asset].into())),
+            ByRules::Legacy(_) => None,
+        }
+    }
+
+    /// Returns the holders that the caller must store, if the last applied entry ended a day, or settled a batch for
+    /// which an issuer had requested a record. The ledger does not keep them.
+    pub fn copy_due_holders(&self) -> Option<HolderCopy> {
+        match &self.0 {
+            ByRules::Current(state) => state.copy_due_holders(),
+            ByRules::Legacy(_) => None,
+        }
     }
 
     /// From rules 6: returns the current or last default of each member that has had one.

@@ -22,6 +22,7 @@ const WAIT_REASONS = {
   not_due: ["awaiting its settlement date", "neutral"],
   network_closed: ["awaiting the opening", "neutral"],
   awaits_predecessor: ["awaiting its predecessor", "neutral"],
+  instrument_blocked: ["blocked by the issuer", "warning"],
   split: ["replaced by two children", "neutral"],
   next_batch: ["awaiting the next batch", "active"],
 };

@@ -83,6 +83,16 @@ pub enum EventView {
     CancelledWithPredecessor {
         trade_number: U64,
     },
+    /// The issuer has blocked, unblocked or retired these instruments.
+    InstrumentsChanged {
+        isins: Vec<String>,
+        /// `active`, `blocked` or `retired`.
+        status: String,
+    },
+    /// The trade's instrument is retired. A later `settled` lists the trade in `cancelled`.
+    CancelledByRetirement {
+        trade_number: U64,
+    },
     PauseChanged {
         is_paused: bool,
     },

@@ -211,6 +211,7 @@ pub fn describe_roll_reason(reason: RollReason) -> String {
         RollReason::NetworkClosed => "network_closed",
         RollReason::AwaitsPredecessor => "awaits_predecessor",
         RollReason::Split => "split",
+        RollReason::InstrumentBlocked => "instrument_blocked",
     };
     keyword.to_owned()
 }

@@ -232,6 +232,11 @@ impl Collector {
         shards.flat_map(|(index, shard)| shard.records.iter().map(move |it| it.to_trade(index)))
     }
 
+    /// Returns the trades whose instrument has this [`get_shard`].
+    pub fn iter_shard(&self, shard: usize) -> impl Iterator<Item = EligibleTrade> {
+        self.shards[shard].records.iter().map(move |record| record.to_trade(shard))
+    }
+
     pub fn copy_trades(&self, parallelism: Parallelism) -> TradeCopy {
         let parallelism = parallelism.limit_to(self.count_trades());
         TradeCopy { shards: parallelism.map(&self.shards, |it| (it.records.clone(), Vec::new())) }

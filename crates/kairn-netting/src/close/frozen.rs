@@ -472,6 +472,13 @@ impl FrozenBatch {
         })
     }
 
+    /// Like [`super::Collector::iter_shard`]. It omits the withdrawn trades.
+    pub fn iter_shard(&self, shard: usize) -> impl Iterator<Item = EligibleTrade> {
+        let state = &self.shards[shard];
+        let indexes = (0..state.items.len()).filter(|index| !state.withdrawn.contains(*index));
+        indexes.map(move |index| state.get_trade(shard, index))
+    }
+
     pub fn copy_trades(&self, parallelism: Parallelism) -> TradeCopy {
         let shards = self.shards.iter().enumerate();
         let shards =

@@ -168,6 +168,9 @@ impl SettlementStage {
         settlement
             .apply_and_publish(entry, &mut self.events, &mut time_step, publish)
             .map_err(|error| ReplicaError::Diverged(error.to_string()))??;
+        if let Some(copy) = settlement.copy_due_holders() {
+            node.holder_records.request_write(copy);
+        }
         if let Some(admission) = snapshot {
             let settlement =
                 settlement.take_snapshot().expect("no batch is closed just after a Settle");

@@ -1,5 +1,6 @@
 //! Answers each [`Query`].
 
+mod holders;
 mod issuer;
 mod timings;
 
@@ -105,6 +106,12 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::Standings => {
             access.synchronize_admission().await?;
             Answer::Standings(access.node.get_directory().standings().clone())
+        }
+        Query::Instrument { asset } => {
+            Answer::Instrument(holders::get_instrument(access, asset).await?)
+        }
+        Query::Holders { asset, batch } => {
+            Answer::Holders(holders::find_holders(access, asset, batch).await?)
         }
         Query::Supply => issuer::get_supply(access).await?,
         Query::Movements { after_index, max_index } => {

@@ -103,6 +103,8 @@ async fn build_snapshot(
         // Too many replicas skipped this snapshot.
         () = async { tokio::time::sleep(MIN_CERTIFICATION_TIME).await; wait_for_request(node).await } => return Ok(()),
     };
+    // A restart from this snapshot would not make the earlier records due again.
+    node.holder_records.wait_for_writes().await;
     let state_bytes = state.get_info().length;
     let snapshot = Snapshot {
         index,

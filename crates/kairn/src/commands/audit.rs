@@ -114,6 +114,9 @@ fn format_entry(entry: &TraceEntry) -> String {
                 });
             format!("split into {first} and {second}")
         }
+        TradeStep::CancelledByRetirement => {
+            "cancelled by the retirement of its instrument".to_owned()
+        }
         TradeStep::CancelledWithPredecessor => "cancelled with its predecessor".to_owned(),
         TradeStep::Frozen { batch_id } => format!("frozen in batch {batch_id}"),
         TradeStep::Carried { batch_id } => format!("still lacked cover in batch {batch_id}"),

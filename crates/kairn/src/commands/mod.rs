@@ -1,5 +1,6 @@
 //! One module per command group. Each has a clap `Args` type and a `run` function.
 
+pub mod asset;
 pub mod audit;
 pub mod back_office;
 pub mod backup;
@@ -8,6 +9,7 @@ pub mod deposit;
 pub mod directory;
 #[cfg(feature = "harness")]
 pub mod harness;
+pub mod holders;
 pub mod issuer;
 pub mod key;
 pub mod keygen;

@@ -4,8 +4,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use kairn_protocol::{
     AgreementMode, BatchId, Capability, Deferral, InstructionRecord, MatchDigest, MemberId,
-    PERMANENT_DATE, RowResult, Side, TradeDate, TradeInstruction, TradeNumber, TradeRecord,
-    TradeRejection, limits::MAX_BATCH_TRADES,
+    PERMANENT_DATE, RowResult, Side, TradeDate, TradeInstruction, TradeKind, TradeNumber,
+    TradeRecord, TradeRejection, limits::MAX_BATCH_TRADES,
 };
 
 use super::{
@@ -211,6 +211,13 @@ impl Submission<'_> {
     fn check_new_trade(&self, row: &RowTerms) -> Result<AgreementMode, TradeRejection> {
         let GroupRules { directory, submitter, requires_match, .. } = self.rules;
         let counterparty = row.terms.counterparty;
+        let is_distribution = match row.trade_id.find_distribution_isin() {
+            Some(isin) => self.check_distribution(row, isin).map(|()| true)?,
+            None if directory.is_retired(row.terms.instrument) => {
+                return Err(TradeRejection::InstrumentRetired);
+            }
+            None => false,
+        };
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
         let own_record = self.id_records.get_record(submitter, id);
         let other_record = self.id_records.get_record(counterparty, id);
@@ -223,7 +230,10 @@ impl Submission<'_> {
         if directory.is_suspended(submitter) || directory.is_suspended(counterparty) {
             return Err(TradeRejection::MemberSuspended);
         }
-        let mode = self.agreements.check_trade(counterparty, row.terms.amount)?;
+        let mode = match is_distribution {
+            true => AgreementMode::Trusted,
+            false => self.agreements.check_trade(counterparty, row.terms.amount)?,
+        };
         if other_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
             return Err(TradeRejection::Withdrawn);
         }
@@ -235,7 +245,21 @@ impl Submission<'_> {
         let needs_match = requires_match
             || own_record.is_some_and(|record| record.needs_match)
             || debited_side.is_some_and(|side| side != row.terms.side);
-        Ok(if needs_match { AgreementMode::Matched } else { mode })
+        Ok(if needs_match && !is_distribution { AgreementMode::Matched } else { mode })
+    }
+
+    /// A distribution needs no agreement and no match, so it may debit only its submitter.
+    #[cold]
+    fn check_distribution(&self, row: &RowTerms, isin: &str) -> Result<(), TradeRejection> {
+        let GroupRules { directory, submitter, .. } = self.rules;
+        let is_payment =
+            row.optional_terms.as_ref().is_some_and(|it| it.kind == TradeKind::Payment);
+        let agent =
+            directory.find_asset(isin).and_then(|it| directory.get_instrument(it).paying_agent);
+        match is_payment && row.terms.side == Side::Buy && agent == Some(submitter) {
+            true => Ok(()),
+            false => Err(TradeRejection::ReservedTradeId),
+        }
     }
 
     /// After a loss of data, the counterparty cannot hold a trade that is rejected now, and accepted later.

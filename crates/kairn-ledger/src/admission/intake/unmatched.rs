@@ -147,6 +147,15 @@ impl UnmatchedTrades {
         }
     }
 
+    /// Removes the trades in the ascending `instruments`, so that `Settlement` can cancel them.
+    pub fn hand_over_instruments(&mut self, instruments: &[AssetId]) -> Vec<BookChange> {
+        let trades =
+            self.trades.iter().filter(|(_, it)| instruments.binary_search(&it.instrument).is_ok());
+        let mut changes = Vec::new();
+        self.remove_trades(trades.map(|(number, _)| number).collect(), &mut changes);
+        changes
+    }
+
     pub(super) fn hand_over_excess(&mut self, changes: &mut Vec<BookChange>) {
         if let Some(excess_count @ 1..) = self.trades.len().checked_sub(MAX_TRADES) {
             let numbers = self.trades.iter().map(|(number, _)| number).take(excess_count);

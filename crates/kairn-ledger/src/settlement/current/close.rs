@@ -191,6 +191,8 @@ impl CurrentSettlement {
             || map_members(parallelism, accounts, |_, (account, it)| account.apply_nets(&it.nets)),
         );
         self.update_defaults(&proposal.result, &short_members);
+        self.book.withdraw_blocked_backlog(self.chain.batch_id);
+        self.note_settled_batch(&proposal.result);
         Ok(published)
     }
 }

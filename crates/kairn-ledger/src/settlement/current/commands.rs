@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, MemberId, Outcome, PartyMatch, PublicKey, Receipt, Rejection, Signature,
-    SplitRejection, SplitRequest, StreamId, SubmissionNotice, TradeNumber, TradeSplit,
-    build_match_notices,
+    AssetAction, AssetId, Deposit, Event, EventBuffer, InstrumentStatus, MemberId, Outcome,
+    PartyMatch, PublicKey, Receipt, Rejection, Signature, SplitRejection, SplitRequest, StreamId,
+    SubmissionNotice, TradeNumber, TradeSplit, build_match_notices,
 };
 
 use super::{CurrentSettlement, member::Member};
@@ -103,6 +103,39 @@ impl CurrentSettlement {
                 notify_members(self.members.len(), &Event::PauseChanged { is_paused }, events)
             }
             Effect::RevokeAuthorisations(member) => self.revoke_authorisations(member),
+            Effect::ServiceAssets { action, assets, hand_overs } => {
+                // These trades have no records, so there is nothing to tell.
+                self.apply_changes(hand_overs, &mut Notices::new());
+                self.service_assets(action, assets, events)
+            }
+        }
+    }
+
+    fn service_assets(
+        &mut self,
+        action: AssetAction,
+        assets: Vec<AssetId>,
+        events: &mut EventBuffer,
+    ) {
+        if let AssetAction::RecordHolders | AssetAction::SetStatus(InstrumentStatus::Blocked) =
+            action
+        {
+            self.request_record(&assets);
+        }
+        if let AssetAction::SetStatus(status) = action {
+            self.book.set_status(&assets, status, self.chain.batch_id);
+            notify_members(
+                self.members.len(),
+                &Event::InstrumentsChanged { status, assets },
+                events,
+            );
+        }
+    }
+
+    fn note_deposits(&mut self, deposits: &[Deposit]) {
+        for &Deposit { member, asset, amount } in deposits {
+            self.book.note_cover_change(member, asset);
+            self.note_movement(member, asset, amount.into());
         }
     }
 
@@ -146,7 +179,7 @@ impl CurrentSettlement {
         match request {
             Request::Deposit(deposits) => {
                 self.register.credit_deposits(&deposits, notices)?;
-                deposits.iter().for_each(|it| self.book.note_cover_change(it.member, it.asset));
+                self.note_deposits(&deposits);
             }
             Request::DepositOnce(rows) => {
                 let (receipt, deposits) = self.register.credit_references(
@@ -154,13 +187,14 @@ impl CurrentSettlement {
                     &mut self.uncredited_references,
                     notices,
                 )?;
-                deposits.iter().for_each(|it| self.book.note_cover_change(it.member, it.asset));
+                self.note_deposits(&deposits);
                 return Ok(receipt);
             }
             Request::Withdraw(member, withdrawal) => {
                 let reserved = self.get_reserved(member, withdrawal.asset);
                 self.register.withdraw_asset(member, withdrawal, reserved)?;
                 self.book.note_cover_change(member, withdrawal.asset);
+                self.note_movement(member, withdrawal.asset, -i128::from(withdrawal.amount));
             }
             Request::Authorise(member, increments) => {
                 self.raise_standing_caps(member, version, &increments)?

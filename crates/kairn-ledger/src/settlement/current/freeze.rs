@@ -18,7 +18,7 @@ use crate::{
     member_table::iter_member_ids,
     settlement::{
         progress::{FrozenDigests, Progress, SettlementOutput},
-        recording::{Notices, notify_members},
+        recording::{Notices, notify_members, push_notices},
     },
 };
 
@@ -44,6 +44,9 @@ impl CurrentSettlement {
         // These trades have no records, so there is nothing to tell.
         self.apply_changes(hand_overs, &mut Notices::new());
         events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
+        let mut notices = Notices::new();
+        self.book.cancel_retired_trades(self.chain.batch_id, &mut notices);
+        push_notices(notices, events);
         if let Some(version) = activated_rules {
             notify_members(self.members.len(), &Event::RulesActivated { version }, events);
         }
@@ -108,6 +111,7 @@ impl CurrentSettlement {
             call.trades_digest = std::mem::take(&mut member.trade_hasher).compute_digest();
         });
         self.book.freeze_batch(parallelism);
+        self.detect_date_change();
         published
     }
 

@@ -8,6 +8,7 @@ mod commands;
 mod defaults;
 mod freeze;
 mod funding;
+mod holders;
 mod member;
 mod open_batch;
 mod prefetch;
@@ -27,10 +28,12 @@ use kairn_protocol::{
     MemberId, Outcome, Principal, StreamId, TradeDate, TradeKey, TradeNumber,
 };
 
+pub use self::holders::HolderCopy;
 pub(super) use self::snapshot::CurrentSnapshot;
 use self::{
     book::Book,
     closed_batch::{ClosedBatch, Preparation},
+    holders::{DueRecord, HolderState},
     member::Member,
     open_batch::OpenBatch,
 };
@@ -64,6 +67,9 @@ pub(super) struct CurrentSettlement {
     open_batches: VecDeque<OpenBatch>,
     preparation: Preparation,
     closed_batch: Option<ClosedBatch>,
+    holders: HolderState,
+    /// It lasts until the next entry, and is in no snapshot.
+    due_record: Option<DueRecord>,
     accepted_trade_count: u64,
     settled_trade_count: u64,
 }
@@ -81,6 +87,8 @@ impl CurrentSettlement {
             open_batches: VecDeque::new(),
             preparation: Default::default(),
             closed_batch: None,
+            holders: HolderState::default(),
+            due_record: None,
             accepted_trade_count: 0,
             settled_trade_count: 0,
         }
@@ -116,6 +124,8 @@ impl CurrentSettlement {
             open_batches: VecDeque::new(),
             preparation: Default::default(),
             closed_batch: None,
+            holders: HolderState::default(),
+            due_record: None,
             accepted_trade_count: state.accepted_trade_count,
             settled_trade_count: state.settled_trade_count,
         }
@@ -130,6 +140,7 @@ impl CurrentSettlement {
         publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
     ) -> Result<T, Diverged> {
         let mut output = SettlementOutput::default();
+        self.due_record = None;
         match entry.0 {
             AdmittedBody::Commands(commands) => {
                 apply_commands(self, commands, Self::prefetch_group, |settlement, command| {

@@ -8,7 +8,10 @@ use std::{
 
 use kairn_protocol::{CertificateChain, Outcome, Principal, TradeKey};
 
-use super::{CurrentSettlement, book::BookSnapshot, member::Member, open_batch::OpenBatch};
+use super::{
+    CurrentSettlement, book::BookSnapshot, holders::HolderState, member::Member,
+    open_batch::OpenBatch,
+};
 use crate::{
     sequence_window::SequenceWindow,
     settlement::{
@@ -29,12 +32,15 @@ pub(crate) struct CurrentSnapshot {
     uncredited_references: Arc<BTreeSet<TradeKey>>,
     open_batches: VecDeque<OpenBatch>,
     book: BookSnapshot,
+    holders: HolderState,
 }
 
 impl CurrentSnapshot {
     pub fn write(self, writer: &mut dyn Write, pages: PageOutput) -> io::Result<()> {
-        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, Sections::default(), true)?
-            .with_pages(pages);
+        let mut sections = Sections::default();
+        sections.insert("holders", &self.holders);
+        let mut writer =
+            SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections, true)?.with_pages(pages);
         writer.write_value(&(&self.chain, self.trade_counts))?;
         writer.write_items(&self.members)?;
         self.register.write_snapshot(&mut writer)?;
@@ -56,6 +62,7 @@ impl CurrentSettlement {
             outcomes: self.outcomes.clone(),
             uncredited_references: self.uncredited_references.clone(),
             open_batches: self.open_batches.clone(),
+            holders: self.holders.clone(),
             book: self.book.take_snapshot(
                 self.options.choose_parallelism(self.pending_trade_count() as usize),
             ),
@@ -73,7 +80,9 @@ impl CurrentSettlement {
         let outcomes = reader.collect_items::<(Principal, Arc<_>), _>()?;
         let uncredited_references = Arc::new(reader.collect_items::<TradeKey, _>()?);
         let open_batches = reader.collect_items::<OpenBatch, _>()?;
-        reader.read_sections()?.finish()?;
+        let mut sections = reader.read_sections()?;
+        let holders = sections.take("holders")?;
+        sections.finish()?;
         let pending_count = accepted_trade_count.saturating_sub(settled_trade_count);
         let parallelism = options.choose_parallelism(pending_count as usize);
         let book = BookSnapshot::read(&mut reader, parallelism)?.restore_book(parallelism);
@@ -88,6 +97,8 @@ impl CurrentSettlement {
             open_batches,
             preparation: Default::default(),
             closed_batch: None,
+            holders,
+            due_record: None,
             accepted_trade_count,
             settled_trade_count,
         })

@@ -98,7 +98,10 @@ impl LegacySettlement {
     ) {
         match effect {
             Effect::None => {}
-            Effect::Rows(_) | Effect::SetUpgraded(..) | Effect::DeclareDefault(_) => {
+            Effect::Rows(_)
+            | Effect::SetUpgraded(..)
+            | Effect::DeclareDefault(_)
+            | Effect::ServiceAssets { .. } => {
                 unreachable!("the effect needs rules 6")
             }
             Effect::Trades(submitter, group) => {

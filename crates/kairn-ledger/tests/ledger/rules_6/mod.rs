@@ -15,5 +15,6 @@ mod network;
 mod observer;
 mod quotas;
 mod random_histories;
+mod servicing;
 mod splits;
 mod streams;

@@ -42,6 +42,9 @@ pub struct Observer {
     pub reasons: BTreeMap<(TradeNumber, MemberId), RollReason>,
     balances: Nets,
     unavailable: BTreeSet<MemberId>,
+    /// The blocked and the retired instruments, each with its first such batch.
+    blocked: BTreeMap<AssetId, BatchId>,
+    last_frozen: BatchId,
     calls: BTreeMap<(BatchId, MemberId), FundingCall>,
     authorisations: BTreeMap<(BatchId, MemberId), BatchAuthorisation>,
     last_closed: BatchId,
@@ -159,6 +162,17 @@ impl Observer {
                 self.cancelled_roots.insert(pending.root.number);
                 assert!(self.cancelled_roots.contains(&pending.predecessor.unwrap()));
             }
+            Event::CancelledByRetirement { trade } => {
+                let pending = self.pending.get_mut(&trade).unwrap();
+                pending.is_cancelled = true;
+                self.cancelled_roots.insert(pending.root.number);
+            }
+            Event::InstrumentsChanged { status: InstrumentStatus::Active, assets } => {
+                self.blocked.retain(|asset, _| !assets.contains(asset))
+            }
+            Event::InstrumentsChanged { assets, .. } => assets.into_iter().for_each(|asset| {
+                self.blocked.entry(asset).or_insert(self.last_frozen.next());
+            }),
             Event::TradeSplit(split) if self.pending[&split.parent].trade.buyer == member => {
                 self.split_trade(split)
             }
@@ -279,11 +293,13 @@ impl Observer {
 
     /// Every eligible trade that is in no earlier batch joins, and the calls list and net exactly those.
     fn check_calls(&mut self, batch_id: BatchId) {
+        self.last_frozen = batch_id;
         let unsplit = self.pending.values().filter(|it| !it.is_split);
         let pending_roots = BTreeSet::from_iter(unsplit.map(|it| it.root.number));
         for pending in self.pending.values_mut() {
             if Self::is_eligible(&self.unavailable, pending)
                 && !self.closed_batches.contains(&batch_id)
+                && !self.blocked.contains_key(&pending.trade.instrument)
                 && pending.terms.settlement_date.is_none_or(|date| date <= self.due_date)
                 && pending.predecessor.is_none_or(|root| !pending_roots.contains(&root))
             {
@@ -313,6 +329,10 @@ impl Observer {
     }
 
     fn note_close(&mut self, batch_id: BatchId, ledger: &Ledger) {
+        for pending in self.pending.values_mut() {
+            let first_blocked = self.blocked.get(&pending.trade.instrument);
+            pending.joined_batch.take_if(|_| first_blocked.is_some_and(|it| *it <= batch_id));
+        }
         let candidates =
             self.pending.values().filter(|it| it.joined_batch.is_some_and(|id| id <= batch_id));
         let mut standing_caps = Nets::new();

@@ -346,7 +346,7 @@ fn every_dated_linked_or_split_trade_becomes_final_once_and_frees_its_quota() {
             assert_eq!(results[15], RowResult::Rejected(TradeRejection::AgreementLimitExceeded));
         }
     }
-    assert!(RollReason::ALL[12..].iter().all(|it| reasons.contains(it)), "got {reasons:?}");
+    assert!(RollReason::ALL[12..16].iter().all(|it| reasons.contains(it)), "got {reasons:?}");
 }
 
 #[test]

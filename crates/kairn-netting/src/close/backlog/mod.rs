@@ -109,6 +109,12 @@ impl Backlog {
         })
     }
 
+    /// Like [`super::Collector::iter_shard`].
+    pub fn iter_shard(&self, shard: usize) -> impl Iterator<Item = EligibleTrade> {
+        let store = &self.shards[shard].store;
+        store.iter_indexes().map(move |index| store.get_record(index).to_trade(shard))
+    }
+
     /// Removes the trade with `number`, and returns it if it was waiting.
     pub fn withdraw(&mut self, number: TradeNumber) -> Option<EligibleTrade> {
         let (shard, index) = self.find_index(number)?;

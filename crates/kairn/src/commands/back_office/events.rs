@@ -89,6 +89,12 @@ fn describe_event(event: &EventView) -> String {
                 .map(|it| format!("trade {} ({} for {})", it.trade_number, it.quantity, it.amount));
             format!("trade {trade_number} is split into {}", Vec::from_iter(children).join(" and "))
         }
+        EventView::InstrumentsChanged { isins, status } => {
+            format!("now {status}: {}", isins.join(", "))
+        }
+        EventView::CancelledByRetirement { trade_number } => {
+            format!("trade {trade_number} is cancelled, because its instrument is retired")
+        }
         EventView::CancelledWithPredecessor { trade_number } => {
             format!("trade {trade_number} is cancelled with its predecessor")
         }

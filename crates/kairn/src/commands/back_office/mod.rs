@@ -2,12 +2,14 @@
 //! outbox and the books.
 
 mod agreements;
+mod distribute;
 mod events;
 mod funding;
 mod instruction_file;
 mod instructions;
 mod node_args;
 mod optional_columns;
+mod rate;
 mod reports;
 mod split;
 mod standby;
@@ -52,6 +54,8 @@ pub enum BackOfficeCommand {
     Cancel(WithNode<TradeInstructionArgs>),
     /// Member: split a sale that has allows_partial into two trades, to deliver a part of it
     Split(WithNode<split::SplitArgs>),
+    /// Paying agent: pay each holder of record of an instrument. Safe to repeat
+    Distribute(WithNode<distribute::DistributeArgs>),
     /// Member: list or set the agreements under which others may submit trades with it
     Agreements(WithNode<agreements::AgreementsArgs>),
     /// Member: make the node replace its signing key
@@ -89,6 +93,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Release(it) => instruct(InstructionKind::Release, it),
         Cancel(it) => instruct(InstructionKind::Cancel, it),
         Split(it) => it.run(split::split_trade, output),
+        Distribute(it) => it.run(distribute::distribute_cash, output),
         Agreements(it) => it.run(agreements::update_agreements, output),
         RotateKey(node) => node.run(instructions::rotate_key, output),
         Promote(it) => it.run(standby::promote_node, output),

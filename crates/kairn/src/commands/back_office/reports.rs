@@ -37,6 +37,7 @@ fn describe_pending(view: &PendingTradeView) -> String {
         "own_unmatched" => "awaits this member's submission",
         "counterparty_unmatched" => "awaits the counterparty's submission",
         "suspended" => "a party is suspended",
+        "instrument_blocked" => "the issuer has blocked the instrument",
         "cancelling" => "being cancelled",
         "split" => "replaced by two children",
         "not_due" => &format!("due on {}", format_optional(view.trade.settlement_date.as_ref())),

@@ -8,9 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use kairn_client::{ClientError, DirectoryCache};
-use kairn_protocol::{
-    Capability, Principal, Rejection, Rules, is_valid_isin, parse_deposit_reference,
-};
+use kairn_protocol::{Capability, Principal, Rejection, Rules, parse_deposit_reference};
 use serde_json::json;
 
 use crate::{
@@ -18,7 +16,7 @@ use crate::{
     input::{FileArgs, InputFile, Record, Records, schemas::DEPOSIT},
     names::{get_currency, parse_amount},
     output::{Output, format_list},
-    session::SessionArgs,
+    session::{SessionArgs, choose_issuer_role},
 };
 use rows::{DepositRow, assign_references};
 use sender::Sender;
@@ -61,19 +59,16 @@ pub fn run(args: DepositArgs, output: Output) -> anyhow::Result<()> {
     crate::block_on(apply_deposits(args, output))
 }
 
-/// In a test network, the central bank issues cash and the depository issues all instruments.
 fn choose_default_role(
     args: &DepositArgs,
     file: Option<&InputFile>,
 ) -> anyhow::Result<&'static str> {
-    let is_instrument = match file {
-        Some(file) => {
-            let mut table = file.open_table()?;
-            table.read_row()?.is_some_and(|row| row.get_text(rows::ASSET).is_ok_and(is_valid_isin))
-        }
-        None => args.asset.as_deref().is_some_and(is_valid_isin),
+    let Some(file) = file else {
+        return Ok(choose_issuer_role(args.asset.as_deref().unwrap_or_default()));
     };
-    Ok(if is_instrument { "depository" } else { "central-bank" })
+    let mut table = file.open_table()?;
+    let first_asset = table.read_row()?.and_then(|row| row.get_text(rows::ASSET).ok());
+    Ok(choose_issuer_role(first_asset.unwrap_or_default()))
 }
 
 async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()> {

@@ -21,7 +21,7 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
-pub struct ListInstrumentsArgs {
+pub struct IsinArgs {
     #[arg(required_unless_present = "file", value_name = "ISIN")]
     isins: Vec<String>,
     /// A CSV file with the column isin
@@ -29,9 +29,15 @@ pub struct ListInstrumentsArgs {
     file: Option<PathBuf>,
     #[command(flatten)]
     file_args: FileArgs,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ListInstrumentsArgs {
+    #[command(flatten)]
+    pub isins: IsinArgs,
     /// The id that `admit-issuer` printed. A test network's depository is 1
     #[arg(long, value_name = "ID")]
-    issuer: u16,
+    pub issuer: u16,
 }
 
 /// Returns the first id that `command` assigned.
@@ -93,10 +99,10 @@ pub async fn revoke_auditor(client: &Client, id: u16, output: Output) -> anyhow:
 
 pub async fn list_instruments(
     client: &Client,
-    args: ListInstrumentsArgs,
+    issuer: IssuerId,
+    args: IsinArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let issuer = IssuerId(args.issuer);
     let directory = DirectoryCache::default().refresh(client).await?;
     let resolve_argument = |isin: &String| Listing::resolve(&directory, issuer, isin);
     let mut listings = args.isins.iter().map(resolve_argument).collect::<Result<Vec<_>, _>>()?;

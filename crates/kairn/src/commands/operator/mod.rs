@@ -1,6 +1,6 @@
 //! `kairn operator`: the association's commands.
 
-mod admission;
+pub mod admission;
 mod backlog;
 mod calendar;
 mod close_out;
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use kairn_client::Client;
-use kairn_protocol::{Command, Principal, PublicKey};
+use kairn_protocol::{Command, IssuerId, Principal, PublicKey};
 
 use crate::{output::Output, session::SessionArgs};
 
@@ -154,7 +154,9 @@ async fn run_online(
             admission::permit_recovery_key(client, issuer, public_key, output).await
         }
         RevokeAuditor { id } => admission::revoke_auditor(client, id, output).await,
-        ListInstruments(args) => admission::list_instruments(client, args, output).await,
+        ListInstruments(args) => {
+            admission::list_instruments(client, IssuerId(args.issuer), args.isins, output).await
+        }
         Backlog => backlog::show_backlog(client, output).await,
         Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
         DeclareDefault { bic } => close_out::declare_default(client, &bic, output).await,

@@ -26,6 +26,7 @@ pub(crate) enum ParkingCause {
     AwaitsPredecessor,
     /// A party is suspended, or its node lacks the rules.
     PartyUnavailable,
+    InstrumentBlocked,
     NetworkClosed,
     /// The number belongs to no trade, because its split was rejected.
     UnusedNumber,
@@ -45,6 +46,7 @@ impl ParkingCause {
             Self::NotDue => [NotDue; 2],
             Self::AwaitsPredecessor => [AwaitsPredecessor; 2],
             Self::PartyUnavailable => [Suspended; 2],
+            Self::InstrumentBlocked => [InstrumentBlocked; 2],
             Self::NetworkClosed => [NetworkClosed; 2],
             Self::Split => [Split; 2],
             Self::UnusedNumber => unreachable!("no statement lists an unused number"),

@@ -118,6 +118,12 @@ impl DatedTrades {
         self.pages.range(..=(due_date, u64::MAX)).map(|(_, page)| page.tags.len()).sum()
     }
 
+    pub fn iter_trades(&self) -> impl Iterator<Item = Trade> {
+        self.pages.iter().flat_map(|(&(_, page_key), page)| {
+            (0..page.tags.len()).map(move |index| page.get_trade(page_key, index).submitted.trade)
+        })
+    }
+
     pub fn find_first_date(&self) -> Option<TradeDate> {
         self.pages.first_key_value().map(|((date, _), _)| *date)
     }

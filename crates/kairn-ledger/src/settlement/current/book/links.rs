@@ -4,7 +4,7 @@ use std::io;
 
 use kairn_protocol::{Event, RequestVersion, TradeDate, TradeInstruction, TradeNumber};
 
-use super::{Book, terms::TermsFlag};
+use super::{Book, ParkedTrade, terms::TermsFlag};
 use crate::{
     settlement::recording::Notices,
     snapshot::{SnapshotReader, SnapshotWriter},
@@ -108,19 +108,29 @@ impl Book {
         self.links.successors.remove(root).unwrap_or_default()
     }
 
-    fn cancel_successors(&mut self, mut successors: Vec<TradeNumber>, notices: &mut Notices) {
+    /// Returns the successors that must be cancelled too.
+    pub(super) fn cancel_for_both_parties(&mut self, found: ParkedTrade) -> Vec<TradeNumber> {
+        let number = found.submitted.trade.number;
+        let mut records = self.records.get(number).copied().unwrap_or_default();
+        for record in &mut records {
+            record.apply_instruction(TradeInstruction::Cancel, RequestVersion(0));
+        }
+        self.records.insert(number, records);
+        self.update_trade(found);
+        self.record_cancellation(number)
+    }
+
+    pub(super) fn cancel_successors(
+        &mut self,
+        mut successors: Vec<TradeNumber>,
+        notices: &mut Notices,
+    ) {
         let mut cancelled = Vec::new();
         while let Some(successor) = successors.pop() {
             for number in self.splits.list_unsplit_trades(successor) {
                 let found = self.find_trade(number).filter(|_| !self.cancelled.contains(&number));
                 let Some(found) = found else { continue };
-                let mut records = self.records.get(number).copied().unwrap_or_default();
-                for record in &mut records {
-                    record.apply_instruction(TradeInstruction::Cancel, RequestVersion(0));
-                }
-                self.records.insert(number, records);
-                self.update_trade(found);
-                successors.extend(self.record_cancellation(number));
+                successors.extend(self.cancel_for_both_parties(found));
                 cancelled.push(found.submitted.trade);
             }
         }

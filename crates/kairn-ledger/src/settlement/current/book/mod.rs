@@ -6,8 +6,10 @@ mod closed_trades;
 mod dated_trades;
 mod defaults;
 mod instructions;
+mod instruments;
 mod links;
 mod opening;
+mod pending_copy;
 mod phases;
 mod snapshot;
 mod splits;
@@ -21,11 +23,13 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::{
     batch_trades::{BatchTrades, ParkingCause},
+    pending_copy::PendingCopy,
     snapshot::BookSnapshot,
 };
 use self::{
     closed_trades::ClosedTrades,
     defaults::Defaults,
+    instruments::Instruments,
     links::Links,
     opening::Schedule,
     splits::Splits,
@@ -76,13 +80,14 @@ pub(super) struct Book {
     cancelled: BTreeSet<TradeNumber>,
     /// By member: whether its trades may be eligible.
     is_available: Vec<bool>,
-    /// A member has become available, so the next `Freeze` reads all parked trades.
+    /// A member has become available or an instrument was unblocked, so the next `Freeze` reads all parked trades.
     is_scan_due: bool,
     terms: TermsTable,
     schedule: Schedule,
     links: Links,
     splits: Splits,
     defaults: Defaults,
+    instruments: Instruments,
 }
 
 impl Book {
@@ -104,6 +109,7 @@ impl Book {
             links: Links::default(),
             splits: Splits::default(),
             defaults: Defaults::default(),
+            instruments: Instruments::default(),
         }
     }
 
@@ -245,9 +251,11 @@ impl Book {
         self.place_with_cause(parked, self.find_parking_cause(&parked));
     }
 
-    /// A closed network keeps a trade from joining a batch, but withdraws none.
+    /// A blocked instrument or a closed network keeps a trade from joining a batch, but withdraws none from a frozen one.
     #[inline]
     fn place_with_cause(&mut self, parked: ParkedTrade, cause: Option<ParkingCause>) {
+        let is_blocked = self.instruments.is_blocked(parked.submitted.trade.instrument);
+        let cause = cause.or(is_blocked.then_some(ParkingCause::InstrumentBlocked));
         match cause.or(self.schedule.is_closed.then_some(ParkingCause::NetworkClosed)) {
             Some(cause) => self.park_trade(parked, cause),
             None => self.collect_trade(parked),

@@ -28,7 +28,7 @@ pub(super) struct Schedule {
     /// Whether no trade may join the collecting batch.
     pub is_closed: bool,
     /// The trades whose cause is `NotDue` or `NetworkClosed`.
-    trades: DatedTrades,
+    pub trades: DatedTrades,
     /// Those of `trades` that have been in a batch.
     ages: TradeMap<BatchId>,
 }
@@ -136,10 +136,13 @@ impl Book {
             return;
         }
         let (tasks, batch_id) = (divide_pages(pages), self.collecting.batch_id);
-        let is_available = &self.is_available;
+        let (is_available, instruments) = (&self.is_available, &self.instruments);
         let is_eligible = |DatedTrade { submitted, needs_evaluation }: &DatedTrade| {
-            let Trade { buyer, seller, .. } = submitted.trade;
-            !needs_evaluation && is_available[buyer.to_index()] && is_available[seller.to_index()]
+            let Trade { buyer, seller, instrument, .. } = submitted.trade;
+            !needs_evaluation
+                && is_available[buyer.to_index()]
+                && is_available[seller.to_index()]
+                && !instruments.is_blocked(instrument)
         };
         self.collector.add_sources(
             &tasks,

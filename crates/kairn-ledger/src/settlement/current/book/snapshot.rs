@@ -8,7 +8,9 @@ use kairn_netting::{
 };
 use kairn_protocol::{MemberId, TradeNumber, encode_into};
 
-use super::{BatchTrades, Book, Defaults, Links, ParkedTrade, Schedule, Splits, TermsTable};
+use super::{
+    BatchTrades, Book, Defaults, Instruments, Links, ParkedTrade, Schedule, Splits, TermsTable,
+};
 use crate::{
     book_change::PartyRecords,
     snapshot::{SnapshotReader, SnapshotWriter},
@@ -31,6 +33,7 @@ pub(crate) struct BookSnapshot {
     schedule: Schedule,
     links: Links,
     splits: Splits,
+    instruments: Instruments,
 }
 
 #[derive(Clone, Debug)]
@@ -89,7 +92,8 @@ impl BookSnapshot {
         self.terms.write_snapshot(writer)?;
         self.schedule.write_snapshot(writer)?;
         self.links.write_snapshot(writer)?;
-        self.splits.write_snapshot(writer)
+        self.splits.write_snapshot(writer)?;
+        writer.write_value(&self.instruments)
     }
 
     pub fn read(reader: &mut SnapshotReader, parallelism: Parallelism) -> io::Result<Self> {
@@ -114,6 +118,7 @@ impl BookSnapshot {
             schedule: Schedule::read_snapshot(reader)?,
             links: Links::read_snapshot(reader)?,
             splits: Splits::read_snapshot(reader)?,
+            instruments: reader.read_value()?,
         })
     }
 
@@ -148,6 +153,7 @@ impl BookSnapshot {
             schedule: self.schedule,
             links: self.links,
             splits: self.splits,
+            instruments: self.instruments,
             defaults: Defaults::new(self.defaulted),
         };
         self.parked.iter().for_each(|(_, parked)| book.insert_parked(*parked));
@@ -180,6 +186,7 @@ impl Book {
             schedule: self.schedule.clone(),
             links: self.links.clone(),
             splits: self.splits.clone(),
+            instruments: self.instruments.clone(),
             defaulted: self.defaults.declared.clone(),
         }
     }
