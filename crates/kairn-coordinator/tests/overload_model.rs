@@ -18,6 +18,8 @@ const CAPACITY_TRADES: f64 = 100_000.0;
 const MATCH_SHARE: f64 = 15.0 / 16.0;
 /// A back office submits only this many rows beyond its oldest unanswered one.
 const OUTBOX_ROWS: f64 = 1e6;
+/// A member is light below this part of the max-min fair share. With all of it, under 80% of the capacity is matched.
+const LIGHT_FRACTION: f64 = 0.8;
 const TERMS_BYTES: f64 = 50.0;
 const MATCH_BYTES: f64 = 12.0;
 
@@ -62,6 +64,8 @@ struct Outcome {
     late_light_share: f64,
     /// The trades that both parties have submitted, as a part of the capacity.
     matched_share: f64,
+    /// The longest time in which no group of the dealer was served.
+    max_dealer_gap_seconds: f64,
 }
 
 fn create_members(load: f64) -> Vec<Member> {
@@ -119,7 +123,7 @@ fn sign_group(members: &mut [Member], id: usize, time: f64) -> Option<(Group, u6
     ))
 }
 
-/// Returns the rate below which a member is light: the max-min fair share of the rows.
+/// Returns the max-min fair share of the rows.
 fn compute_fair_rate(rates: &[f64]) -> f64 {
     let sum_rates = |limit: f64| rates.iter().map(|rate| rate.min(limit)).sum::<f64>();
     (1..100_000)
@@ -132,15 +136,17 @@ fn compute_fair_rate(rates: &[f64]) -> f64 {
 fn run_model(load: f64) -> Outcome {
     let mut members = create_members(load);
     let rates = Vec::from_iter(members.iter().map(|it| it.rates.iter().sum::<f64>()));
-    let fair_rate = compute_fair_rate(&rates);
+    let light_rate = compute_fair_rate(&rates) * LIGHT_FRACTION;
     let mut queue = TieredQueue::default();
-    queue.max_saved_rows = 1 << 14;
+    queue.max_saved_rows = (1 << 20) / MEMBER_COUNT as u64;
     let (mut proposed, mut budget_rows) = (VecDeque::<(usize, Group)>::new(), 0.0);
     let (mut timely_rows, mut expected) = (0.0, ExpectedMatches::default());
+    let (mut dealer_time, mut max_dealer_gap_seconds) = (0.0, 0.0_f64);
     // The part of a new trade that each member's count in `expected` lacks.
     let mut fractions = vec![0.0; MEMBER_COUNT];
     for step in 1..=STEP_COUNT {
         let time = step as f64 * STEP_SECONDS;
+        queue.set_shares(expected.list_shares());
         for id in 0..MEMBER_COUNT {
             members[id].answer_rate *= 1.0 - STEP_SECONDS;
             while (id < 20 || (id + step) % 2 == 0)
@@ -159,7 +165,7 @@ fn run_model(load: f64) -> Outcome {
         let speed = if is_closing { 0.75 } else { 1.06 };
         budget_rows = f64::min(budget_rows, 0.0) + 2.0 * CAPACITY_TRADES * STEP_SECONDS * speed;
         while budget_rows > 0.0
-            && let Some((lane_id, group, bytes)) = queue.pop_item(is_closing)
+            && let Some((_, group, _)) = queue.pop_item(is_closing)
         {
             let (id, mut match_count) = (group.member, 0.0);
             for (other, end_time) in group.progress.iter().enumerate() {
@@ -173,15 +179,18 @@ fn run_model(load: f64) -> Outcome {
                 fractions[other] = new_count.fract();
             }
             members[id].applied.clone_from(&group.progress);
-            queue.refund_bytes(lane_id, expected.compute_refund(MemberId(id as u16), bytes));
             expected.take_matches(MemberId(id as u16), match_count.round() as u32);
             budget_rows -= group.row_count;
+            if id == 0 {
+                dealer_time = time;
+            }
             proposed.push_back((step + ANSWER_STEPS, group));
         }
+        max_dealer_gap_seconds = max_dealer_gap_seconds.max(time - dealer_time);
         while let Some((_, group)) = proposed.pop_front_if(|it| it.0 <= step) {
             members[group.member].open_rows -= group.row_count;
             members[group.member].answer_rate += group.row_count;
-            if rates[group.member] < fair_rate && time - group.oldest_time <= 0.25 {
+            if rates[group.member] < light_rate && time - group.oldest_time <= 0.25 {
                 timely_rows += group.row_count;
             }
         }
@@ -189,7 +198,7 @@ fn run_model(load: f64) -> Outcome {
     let duration = STEP_COUNT as f64 * STEP_SECONDS;
     // The rows of the last six steps are still in flight.
     let light_rows =
-        rates.iter().filter(|it| **it < fair_rate).sum::<f64>() * (duration - 6.0 * STEP_SECONDS);
+        rates.iter().filter(|it| **it < light_rate).sum::<f64>() * (duration - 6.0 * STEP_SECONDS);
     let count_matched = |(a, b): (usize, usize)| {
         members[a].rates[b] * members[a].applied[b].min(members[b].applied[a])
     };
@@ -198,11 +207,18 @@ fn run_model(load: f64) -> Outcome {
     Outcome {
         late_light_share: 1.0 - timely_rows / light_rows,
         matched_share: matched / duration / CAPACITY_TRADES,
+        max_dealer_gap_seconds,
     }
 }
 
 #[test]
 fn light_members_are_served_at_once_and_most_rows_of_the_others_are_matches() {
     let outcome = run_model(2.0);
-    assert!(outcome.late_light_share < 0.01 && outcome.matched_share > 0.7, "{outcome:?}");
+    assert!(outcome.late_light_share < 0.01 && outcome.matched_share > 0.8, "{outcome:?}");
+}
+
+#[test]
+fn dealer_waits_at_most_a_second_beyond_a_close_in_a_slight_overload() {
+    let outcome = run_model(1.2);
+    assert!(outcome.max_dealer_gap_seconds < 2.5 && outcome.matched_share > 0.85, "{outcome:?}");
 }

@@ -9,6 +9,7 @@ mod hop_stats;
 mod metrics;
 mod page;
 mod server;
+mod state_times;
 mod token;
 
 pub use client_tls::{CertificateTrust, create_client_tls_config};
@@ -18,4 +19,5 @@ pub use hop_stats::{Hop, HopStats, HopTotals};
 pub use metrics::encode_metrics;
 pub use page::{JAVASCRIPT, create_page_routes};
 pub use server::{Server, is_body_timeout, load_tls_acceptor};
+pub use state_times::StateTimes;
 pub use token::{Token, require_token};

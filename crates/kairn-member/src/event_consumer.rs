@@ -60,6 +60,7 @@ pub(crate) async fn consume_events(
                 overdue_call.set(stream.watch_next_call(batch_id, close_time_ms).fuse());
             }
         }
+        context.metrics.set_books_delay(None);
         let page = tokio::select! {
             biased;
             page = stream.next_page() => page?,
@@ -83,6 +84,7 @@ pub(crate) async fn consume_events(
             has_funding_changed,
             has_epoch_changed,
         } = update;
+        context.metrics.set_books_delay(Some("outbox"));
         check_held_certificate(context, &statements)?;
         // A node that catches up repeats statements that an earlier process may have verified.
         for record in statements.iter().filter(|_| context.progress.borrow().is_current()) {
@@ -104,6 +106,7 @@ pub(crate) async fn consume_events(
                 outbox.retry_deferred_rows(now);
             }
         });
+        context.metrics.set_books_delay(Some("other"));
         adopt_expired_rows(context, &recorded).await;
         let previous_batch = context.progress.send_replace(progress).settled_batch;
         assert!(
@@ -194,7 +197,9 @@ struct AppliedPage {
 }
 
 async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
+    context.metrics.set_books_delay(Some("readers"));
     let mut books = context.books.clone().write_owned().await;
+    context.metrics.set_books_delay(Some("page"));
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
     let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
     let (identity, history_epoch) = (*context.identity.lock(), context.history_epoch);

@@ -1,10 +1,13 @@
 //! The counters of one member node.
 
+use kairn_http::StateTimes;
 use kairn_protocol::TradeAck;
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -16,6 +19,8 @@ pub struct Metrics {
     pub overdue_calls: Counter,
     pub queued_trades: Gauge,
     pub open_commands: Gauge,
+    pub(crate) outbox_delays: Mutex<StateTimes>,
+    books_delays: Mutex<StateTimes>,
 }
 
 impl Metrics {
@@ -42,7 +47,19 @@ impl Metrics {
             "Commands without an outcome",
             self.open_commands.clone(),
         );
+        let times = [
+            ("outbox_delay_seconds", "Time in which no group could be signed", &self.outbox_delays),
+            ("books_delay_seconds", "Time in which no page could be read", &self.books_delays),
+        ];
+        for (name, help, times) in times {
+            times.lock().clone().register_metric(&mut registry, name, help);
+        }
         registry
+    }
+
+    /// `None` means that the books wait for a page.
+    pub(crate) fn set_books_delay(&self, cause: Option<&'static str>) {
+        self.books_delays.lock().set_state(cause, Instant::now());
     }
 
     pub fn count_acks(&self, acks: impl Iterator<Item = TradeAck>) {

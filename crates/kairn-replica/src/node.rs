@@ -99,6 +99,7 @@ pub(crate) struct AdmissionProgress {
     pub accepted_trade_count: u64,
     pub collecting_trade_count: u64,
     pub unsettled_trade_count: u64,
+    pub unmatched_trade_count: u64,
     pub max_batches_in_flight: u64,
     pub pipeline: PipelineState,
     /// The digest of the result of `pipeline.last_settled`.

@@ -3,10 +3,15 @@
 
 use kairn_protocol::MemberId;
 
-/// A cancelled trade is never matched, so without this bound a member could save up for a long flood.
-const MAX_COUNT: u32 = 16_000_000;
-/// The shares of the member that owes the most matches. Every member has at least one.
-const MAX_SHARES: u64 = 32;
+use super::fair_queue::MAX_SHARES;
+
+/// A cancelled trade is never matched, so without this bound a member could save up for an endless flood of
+/// duplicates. A member that owes more is throttled like such a flood, so it exceeds what a replica's memory holds.
+const MAX_COUNT: u32 = 250_000_000;
+/// The shares of a member that owes the upper quartile of the members' counts.
+const QUARTILE_SHARES: u64 = 8;
+/// The quartile ignores the members that owe fewer matches, and is at least this.
+const MIN_QUARTILE_COUNT: u32 = 256;
 
 /// For each member, the trades that were accepted against it and that it has yet to repeat.
 ///
@@ -15,7 +20,6 @@ const MAX_SHARES: u64 = 32;
 #[derive(Debug, Default)]
 pub struct ExpectedMatches {
     counts: Vec<u32>,
-    max_count: u32,
 }
 
 impl ExpectedMatches {
@@ -26,7 +30,6 @@ impl ExpectedMatches {
                 self.counts.resize(index + 1, 0);
             }
             self.counts[index] = MAX_COUNT.min(self.counts[index] + 1);
-            self.max_count = self.max_count.max(self.counts[index]);
         });
     }
 
@@ -34,21 +37,24 @@ impl ExpectedMatches {
     pub fn take_matches(&mut self, member: MemberId, duplicate_count: u32) -> u32 {
         let Some(expected_count) = self.counts.get_mut(member.to_index()) else { return 0 };
         let match_count = duplicate_count.min(*expected_count);
-        let was_max = *expected_count == self.max_count;
         *expected_count -= match_count;
-        if was_max && match_count > 0 {
-            self.max_count = self.counts.iter().copied().max().unwrap_or(0);
-        }
         match_count
     }
 
-    /// Returns the part of a group's `byte_count` that does not count against the share of `member`.
+    /// Returns each member's weight in the leader's queue. It also covers new trades: a back office submits in order,
+    /// so its matches wait behind those.
     ///
-    /// It also covers new trades: a back office submits in order, so its matches wait behind those.
-    pub fn compute_refund(&self, member: MemberId, byte_count: u64) -> u64 {
-        let count = self.counts.get(member.to_index()).copied().unwrap_or(0);
-        let share_count = MAX_SHARES * u64::from(count) / u64::from(self.max_count.max(1));
-        byte_count - byte_count / share_count.max(1)
+    /// It is relative to the upper quartile, which a member that has stopped matching does not move.
+    pub fn list_shares(&self) -> Vec<u64> {
+        let mut counts = self.counts.clone();
+        counts.retain(|count| *count >= MIN_QUARTILE_COUNT);
+        let index = counts.len().checked_sub(1).map(|last_index| last_index * 3 / 4);
+        let quartile_count =
+            index.map_or(MIN_QUARTILE_COUNT, |it| *counts.select_nth_unstable(it).1);
+        let count_shares = |count: &u32| {
+            (QUARTILE_SHARES * u64::from(*count) / u64::from(quartile_count)).clamp(1, MAX_SHARES)
+        };
+        self.counts.iter().map(count_shares).collect()
     }
 }
 
@@ -57,14 +63,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shares_follow_the_matches_that_a_member_owes() {
+    fn shares_follow_the_owed_matches_whatever_a_stopped_member_owes() {
         let mut expected = ExpectedMatches::default();
-        expected.add_trades([vec![MemberId(0); 640], vec![MemberId(1); 40]].concat().into_iter());
-        let list_refunds =
-            |it: &ExpectedMatches| [0, 1, 2].map(|id| it.compute_refund(MemberId(id), 6_400));
-        assert_eq!(list_refunds(&expected), [6_200, 3_200, 0]);
-        expected.take_matches(MemberId(0), 620);
-        assert_eq!(list_refunds(&expected), [6_000, 6_200, 0]);
+        let counts = [100_000, 1_000, 500, 1_000, 10, 3_000_000, 1_000, 1_000];
+        let members = (0..).zip(counts).map(|(id, count)| std::iter::repeat_n(MemberId(id), count));
+        expected.add_trades(members.flatten());
+        assert_eq!(expected.list_shares(), [800, 8, 4, 8, 1, MAX_SHARES, 8, 8]);
+        expected.take_matches(MemberId(0), 95_000);
+        assert_eq!(expected.list_shares(), [40, 8, 4, 8, 1, MAX_SHARES, 8, 8]);
     }
 
     #[test]

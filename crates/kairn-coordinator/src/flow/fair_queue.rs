@@ -1,22 +1,20 @@
-//! A bounded queue that shares its output max-min fairly: fair queueing by virtual time.
+//! A bounded queue that shares its output by weight: fair queueing by virtual time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kairn_protocol::{GatewayId, Principal, limits::SEQUENCE_WINDOW};
 
+/// The most shares of one signer.
+pub const MAX_SHARES: u64 = 1_024;
 const MAX_BYTES: u64 = 256 << 20;
 const MAX_LANE_BYTES: u64 = 16 << 20;
 const MAX_LANE_ITEMS: usize = 2 * SEQUENCE_WINDOW;
-/// The most refund that a lane can save.
-const MAX_REFUND_BYTES: u64 = 4 << 20;
-/// This fraction of an item stays charged, so that no lane can stop the others.
-const MIN_CHARGE_DIVISOR: u64 = 64;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
 /// so its items must use neither the share nor the capacity of those that arrive by another path.
 pub type LaneId = (Principal, Option<GatewayId>);
 
-/// Each lane's items leave in order. A lane's virtual time counts the bytes that it was served, and
+/// Each lane's items leave in order. A lane's virtual time counts the bytes that it was served for each share, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
 #[derive(Debug)]
 pub struct FairQueue<T> {
@@ -26,6 +24,8 @@ pub struct FairQueue<T> {
     /// The latest start of an item that has left.
     virtual_time: u64,
     byte_count: u64,
+    /// By member. Every other signer has one share.
+    share_counts: Vec<u64>,
 }
 
 #[derive(Debug)]
@@ -33,28 +33,42 @@ struct Lane<T> {
     items: VecDeque<(T, u64)>,
     byte_count: u64,
     virtual_time: u64,
-    /// The bytes of later items that do not count as served.
-    refunded_bytes: u64,
+    share_count: u64,
 }
 
 impl<T> Lane<T> {
-    /// Returns the virtual time at which the first item ends. A refund counts already here, or each group of
-    /// matches would wait for its whole length.
+    /// Returns the virtual time at which the first item ends.
     fn find_end_time(&self) -> Option<u64> {
         let (_, byte_count) = self.items.front()?;
-        let min_bytes = byte_count.div_ceil(MIN_CHARGE_DIVISOR);
-        Some(self.virtual_time + byte_count.saturating_sub(self.refunded_bytes).max(min_bytes))
+        Some(self.virtual_time + byte_count * MAX_SHARES / self.share_count)
     }
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lanes, ends) = Default::default();
-        Self { lanes, ends, virtual_time: 0, byte_count: 0 }
+        let (lanes, ends, share_counts) = Default::default();
+        Self { lanes, ends, virtual_time: 0, byte_count: 0, share_counts }
     }
 }
 
 impl<T> FairQueue<T> {
+    /// Takes each member's shares, from 1 to [`MAX_SHARES`]. They also apply to the items that wait already: a large
+    /// item of a member with one share can wait for a minute.
+    pub fn set_shares(&mut self, share_counts: Vec<u64>) {
+        self.share_counts = share_counts;
+        for (_, lane_id) in std::mem::take(&mut self.ends) {
+            let share_count = self.count_shares(lane_id.0);
+            let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
+            lane.share_count = share_count;
+            self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
+        }
+    }
+
+    pub fn count_shares(&self, signer: Principal) -> u64 {
+        let Principal::Member(member) = signer else { return 1 };
+        self.share_counts.get(member.to_index()).copied().unwrap_or(1)
+    }
+
     pub fn count_bytes(&self) -> u64 {
         self.byte_count
     }
@@ -69,8 +83,9 @@ impl<T> FairQueue<T> {
 
     /// Past a bound, the newest items of the longest lane are dropped.
     pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
+        let share_count = self.count_shares(lane_id.0);
         let create_lane =
-            || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0, refunded_bytes: 0 };
+            || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0, share_count };
         let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
         if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
             return;
@@ -79,20 +94,13 @@ impl<T> FairQueue<T> {
         lane.byte_count += byte_count;
         if lane.items.len() == 1 {
             lane.virtual_time = lane.virtual_time.max(self.virtual_time);
+            lane.share_count = share_count;
             self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
         }
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
         }
-    }
-
-    /// Takes `byte_count` bytes of an item that has left out of the lane's share again.
-    pub fn refund_bytes(&mut self, lane_id: LaneId, byte_count: u64) {
-        let Some(lane) = self.lanes.get_mut(&lane_id) else { return };
-        lane.find_end_time().map(|time| self.ends.remove(&(time, lane_id)));
-        lane.refunded_bytes = MAX_REFUND_BYTES.min(lane.refunded_bytes + byte_count);
-        self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
     }
 
     pub fn has_items(&self, signer: Principal) -> bool {
@@ -106,8 +114,8 @@ impl<T> FairQueue<T> {
         let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
         let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
         self.virtual_time = self.virtual_time.max(lane.virtual_time);
-        lane.refunded_bytes = lane.refunded_bytes.saturating_sub(byte_count);
-        lane.virtual_time = end_time;
+        // After a rise of its shares, an item can end before those that have left.
+        lane.virtual_time = end_time.max(self.virtual_time);
         lane.byte_count -= byte_count;
         self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
         self.byte_count -= byte_count;
@@ -131,6 +139,8 @@ mod tests {
     use kairn_protocol::MemberId;
 
     use super::*;
+
+    const DEALER: u16 = 1;
 
     fn push_items(queue: &mut FairQueue<u16>, member: u16, item_count: usize, byte_count: u64) {
         for _ in 0..item_count {
@@ -160,21 +170,6 @@ mod tests {
     }
 
     #[test]
-    fn lane_whose_items_are_refunded_gets_a_bounded_multiple_of_the_share() {
-        let mut queue = FairQueue::default();
-        (0..2).for_each(|member| push_items(&mut queue, member, 400, 6_400));
-        let mut counts = [0; 2];
-        for _ in 0..325 {
-            let member = take_items(&mut queue, 1)[0];
-            counts[usize::from(member)] += 1;
-            if member == 1 {
-                queue.refund_bytes((Principal::Member(MemberId(1)), None), 6_400);
-            }
-        }
-        assert!((5..=7).contains(&counts[0]), "{counts:?}");
-    }
-
-    #[test]
     fn small_item_passes_hundreds_of_backlogged_lanes() {
         let mut queue = FairQueue::default();
         (0..300).for_each(|member| push_items(&mut queue, member, 5, 100_000));
@@ -187,20 +182,37 @@ mod tests {
 
     /// The groups of a stream that is striped over several gateways enter their lanes one at a time.
     #[test]
-    fn refund_shortens_the_wait_of_a_lane_with_one_item() {
-        let (mut queue, lane_id) = (FairQueue::default(), (Principal::Member(MemberId(1)), None));
-        push_items(&mut queue, 0, 500, 6_400);
-        push_items(&mut queue, 1, 1, 64_000);
-        let mut counts = [0; 2];
-        while counts[1] < 60 {
-            let member = take_items(&mut queue, 1)[0];
-            counts[usize::from(member)] += 1;
-            if member == 1 {
-                push_items(&mut queue, 1, 1, 64_000);
-                queue.refund_bytes(lane_id, 64_000);
+    fn stream_gets_its_shares_also_with_one_item_in_one_of_its_lanes_at_a_time() {
+        for gateway_count in [1, 8] {
+            let (mut queue, mut counts) = (FairQueue::default(), [0; 2]);
+            queue.set_shares(vec![1, 50]);
+            push_items(&mut queue, 0, 500, 6_400);
+            let push_group = |queue: &mut FairQueue<u16>, sequence: u64| {
+                let gateway = GatewayId((sequence % gateway_count) as _);
+                queue.push((Principal::Member(MemberId(DEALER)), Some(gateway)), DEALER, 64_000);
+            };
+            push_group(&mut queue, 0);
+            while counts[1] < 500 {
+                let is_dealer = take_items(&mut queue, 1) == [DEALER];
+                counts[usize::from(is_dealer)] += 1;
+                if is_dealer {
+                    push_group(&mut queue, counts[1]);
+                }
             }
+            // Each lane can use the signer's shares.
+            let expected_counts = 95 / gateway_count..=105;
+            assert!(expected_counts.contains(&counts[0]), "{gateway_count} gateways: {counts:?}");
         }
-        assert!(counts[0] <= 20, "{counts:?}");
+    }
+
+    #[test]
+    fn new_shares_apply_to_a_waiting_item_and_give_no_burst() {
+        let mut queue = FairQueue::default();
+        push_items(&mut queue, 0, 500, 1_000);
+        push_items(&mut queue, DEALER, 10, 200_000);
+        assert_eq!(take_items(&mut queue, 100_000), [0; 100]);
+        queue.set_shares(vec![1, 20]);
+        assert_eq!(take_items(&mut queue, 205_000), [DEALER, 0, 0, 0, 0, 0]);
     }
 
     #[test]

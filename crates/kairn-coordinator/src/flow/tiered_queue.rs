@@ -1,7 +1,7 @@
 //! Serves the light signers first, and shares the rest among the heavy ones. See `journal/overload.md`.
 //!
-//! Heavy signers get refunds for the matches that they owe, so a dealer has many shares. In one fair queue those would come out of
-//! the light signers' shares too, and since those submit first, none of their own rows would be refunded.
+//! Heavy signers have shares by the matches that they owe, so a dealer has hundreds. In one fair queue those would come
+//! out of the light signers' shares too.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,9 @@ use super::{FairQueue, LaneId, StreamItem};
 /// A signer earns this percentage of the rows that the mean heavy signer is served. The excess over the max-min
 /// fair share is room for bursts.
 const SHARE_PERCENT: u64 = 120;
+/// The same for the rows of a heavy signer that owes matches. Most trades of a light signer need such a row, so with
+/// the max-min fair share they would stay unmatched.
+const MATCHING_SHARE_PERCENT: u64 = 80;
 /// At the start of an overload, a signer has the credit for as many rows as it has sent before, so that a close on a
 /// busy network makes few signers heavy. It has at least this fraction of the most that it can save.
 const INITIAL_DIVISOR: u64 = 8;
@@ -83,9 +86,9 @@ impl<T: StreamItem> TieredQueue<T> {
         }
     }
 
-    /// See [`FairQueue::refund_bytes`]. It has no effect on a signer's credit.
-    pub fn refund_bytes(&mut self, lane_id: LaneId, byte_count: u64) {
-        self.heavy.refund_bytes(lane_id, byte_count);
+    /// See [`FairQueue::set_shares`]. They apply among the heavy items only.
+    pub fn set_shares(&mut self, share_counts: Vec<u64>) {
+        self.heavy.set_shares(share_counts);
     }
 
     /// Removes the next item, and returns it with its lane and its bytes.
@@ -104,7 +107,12 @@ impl<T: StreamItem> TieredQueue<T> {
     fn pop_heavy_item(&mut self) -> Option<(LaneId, T, u64)> {
         let lane_count = self.heavy.count_waiting_lanes() as u64;
         let (lane_id, item, byte_count) = self.heavy.pop_item()?;
-        self.earned_units += item.count_rows() * UNITS_PER_ROW * SHARE_PERCENT / 100 / lane_count;
+        let percent = if self.heavy.count_shares(lane_id.0) > 1 {
+            MATCHING_SHARE_PERCENT
+        } else {
+            SHARE_PERCENT
+        };
+        self.earned_units += item.count_rows() * UNITS_PER_ROW * percent / 100 / lane_count;
         self.accounts.entry(lane_id.0).or_default().credit = (0, self.earned_units);
         Some((lane_id, item, byte_count))
     }

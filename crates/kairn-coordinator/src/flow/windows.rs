@@ -8,6 +8,12 @@ use super::NetworkProgress;
 
 /// The work that may wait for a majority's `Admission`. Every acknowledgement waits behind it.
 const ADMISSION_PERIOD_MS: u64 = 80;
+/// The window also covers the time until the leader learns of an entry's admission, or it would shrink in each round
+/// trip. That time includes the queue, so it is estimated as this many times the fastest recent commit.
+const REPORT_DELAY_COMMITS: u64 = 3;
+const MAX_REPORT_DELAY_MS: u64 = 240;
+/// A commit is recent for one to two of these.
+const COMMIT_PERIOD_MS: u64 = 500;
 const MIN_ADMISSION_BYTES: u64 = 512 << 10;
 /// The same for `Settlement`, which takes no trades while it closes a batch. Each of a batch's three
 /// control entries waits behind it.
@@ -19,7 +25,13 @@ const LIGHT_SETTLEMENT_PERIODS: u64 = 4;
 /// Under overload, heavy signers may fill only this fraction of a period. A standing queue would
 /// delay each control entry, and leave light signers no room while a batch closes.
 const OVERLOAD_SETTLEMENT_DIVISOR: u64 = 4;
-/// The leader is overloaded if that fraction waits in its queue, or at least these bytes have for this long.
+/// `Settlement` is closing a batch if it completes nothing for this long. Heavy signers may then fill a further period.
+const MIN_CLOSE_STALL_MS: u64 = 100;
+/// That addition shrinks at this fraction of the speed of `Settlement`, so that they do not stop after the close either.
+const CLOSE_DECAY_DIVISOR: u64 = 4;
+/// A window has the size of the best of this many periods. With few, a run of slow commits would shrink it.
+const PERIOD_COUNT: usize = 12;
+/// The leader is overloaded if a quarter of a period's work waits in its queue, or at least these bytes have for this long.
 const STANDING_QUEUE_BYTES: u64 = 256 << 10;
 const STANDING_QUEUE_MS: u64 = 500;
 /// Light signers may exceed the window by this much, so that even one flood cannot take all of it.
@@ -52,16 +64,28 @@ pub struct Credit {
 #[derive(Debug)]
 struct StageWindow {
     period_ms: u64,
+    /// The size covers this time too.
+    report_delay_ms: u64,
     min_bytes: u64,
     completed_bytes: u64,
+    completion_ms: u64,
     period_start_ms: u64,
     /// The current period comes first. A stall counts as one period, so it keeps the size.
-    period_bytes: [u64; 4],
+    period_bytes: [u64; PERIOD_COUNT],
 }
 
 impl StageWindow {
     fn new(period_ms: u64, min_bytes: u64) -> Self {
-        Self { period_ms, min_bytes, completed_bytes: 0, period_start_ms: 0, period_bytes: [0; 4] }
+        let (completed_bytes, completion_ms, period_start_ms, period_bytes) = Default::default();
+        Self {
+            period_ms,
+            report_delay_ms: 0,
+            min_bytes,
+            completed_bytes,
+            completion_ms,
+            period_start_ms,
+            period_bytes,
+        }
     }
 
     fn record_completion(&mut self, completed_bytes: u64, now_ms: u64) {
@@ -73,11 +97,12 @@ impl StageWindow {
             (self.period_start_ms, self.period_bytes[0]) = (now_ms, 0);
         }
         self.period_bytes[0] += completed_bytes - self.completed_bytes;
-        self.completed_bytes = completed_bytes;
+        (self.completed_bytes, self.completion_ms) = (completed_bytes, now_ms);
     }
 
     fn get_size(&self) -> u64 {
-        self.get_period_bytes().max(self.min_bytes)
+        let duration_ms = self.period_ms + self.report_delay_ms;
+        (self.get_period_bytes() * duration_ms / self.period_ms).max(self.min_bytes)
     }
 
     fn get_period_bytes(&self) -> u64 {
@@ -102,12 +127,19 @@ pub struct Windows {
     committed: VecDeque<(LogIndex, EntryBytes)>,
     admission: StageWindow,
     settlement: StageWindow,
+    /// The fastest commit of the current period and of the one before it.
+    min_commit_ms: [u64; 2],
+    commit_period_start_ms: u64,
     pause_start_ms: Option<u64>,
     next_pause_ms: u64,
     /// Since when [`STANDING_QUEUE_BYTES`] have waited.
     queue_start_ms: Option<u64>,
     /// What a replica's memory holds for `Settlement`. Beyond it, `Admission` stops.
     pub max_settlement_bytes: u64,
+    /// Whether heavy signers go on during a close under overload. Otherwise `Admission` is mostly idle then.
+    pub overlaps_close: bool,
+    /// When `Settlement` was last seen in a close.
+    close_ms: Option<u64>,
 }
 
 impl Default for Windows {
@@ -117,10 +149,14 @@ impl Default for Windows {
             committed: VecDeque::from([Default::default()]),
             admission: StageWindow::new(ADMISSION_PERIOD_MS, MIN_ADMISSION_BYTES),
             settlement: StageWindow::new(SETTLEMENT_PERIOD_MS, MIN_SETTLEMENT_BYTES),
+            min_commit_ms: [0; 2],
+            commit_period_start_ms: 0,
             pause_start_ms: None,
             next_pause_ms: 0,
             queue_start_ms: None,
             max_settlement_bytes: u64::MAX,
+            overlaps_close: false,
+            close_ms: None,
         }
     }
 }
@@ -139,6 +175,18 @@ impl Windows {
             Some(index) => self.committed.push_back((index, sum)),
             None => self.committed.back_mut().expect("the first entry stays").1 = sum,
         }
+    }
+
+    /// Takes the time from an entry's proposal to its commit.
+    pub fn record_commit_time(&mut self, duration_ms: u64, now_ms: u64) {
+        let [mut current_ms, mut previous_ms] = self.min_commit_ms;
+        if now_ms - self.commit_period_start_ms >= COMMIT_PERIOD_MS {
+            (current_ms, previous_ms) = (duration_ms, current_ms);
+            self.commit_period_start_ms = now_ms;
+        }
+        self.min_commit_ms = [current_ms.min(duration_ms), previous_ms];
+        let min_ms = self.min_commit_ms[0].min(previous_ms);
+        self.admission.report_delay_ms = MAX_REPORT_DELAY_MS.min(REPORT_DELAY_COMMITS * min_ms);
     }
 
     /// Returns the bytes of the trade groups that are proposed after `index`.
@@ -168,8 +216,11 @@ impl Windows {
         let period_bytes = (self.settlement.get_period_bytes())
             .min(self.max_settlement_bytes / LIGHT_SETTLEMENT_PERIODS);
         let light_bytes = size.max(period_bytes * LIGHT_SETTLEMENT_PERIODS) + LIGHT_RESERVE_BYTES;
+        let close_ms = self.compute_close_allowance_ms(admitted.trades, now_ms);
         let heavy_bytes = match is_overloaded {
-            true => size / OVERLOAD_SETTLEMENT_DIVISOR,
+            true => {
+                size / OVERLOAD_SETTLEMENT_DIVISOR + period_bytes * close_ms / SETTLEMENT_PERIOD_MS
+            }
             false => size.max(period_bytes * HEAVY_SETTLEMENT_PERIODS),
         };
         let waiting_bytes = self.settlement.count_waiting_bytes(self.proposed.trades);
@@ -181,6 +232,29 @@ impl Windows {
                 && waiting_bytes < heavy_bytes.max(MIN_SETTLEMENT_BYTES)
                 && self.pause_start_ms.is_none(),
             allows_other: self.proposed.other - admitted.other < OTHER_WINDOW_BYTES,
+        }
+    }
+
+    /// Returns the work of `Settlement` that heavy signers may add because of a close.
+    fn compute_close_allowance_ms(&mut self, admitted_bytes: u64, now_ms: u64) -> u64 {
+        if self.overlaps_close
+            && admitted_bytes > self.settlement.completed_bytes
+            && now_ms - self.settlement.completion_ms >= MIN_CLOSE_STALL_MS
+        {
+            self.close_ms = Some(now_ms);
+        }
+        let compute_rest = |close_ms| {
+            SETTLEMENT_PERIOD_MS.saturating_sub((now_ms - close_ms) / CLOSE_DECAY_DIVISOR)
+        };
+        self.close_ms.map_or(0, compute_rest)
+    }
+
+    /// Names the window for which [`Self::compute_credit`] has just allowed no heavy trades.
+    pub fn get_delay_cause(&self) -> &'static str {
+        match self.pause_start_ms {
+            Some(_) => "slow_replica",
+            None if self.admission.has_room(self.proposed.trades) => "settlement",
+            None => "admission",
         }
     }
 
@@ -225,15 +299,24 @@ mod tests {
     /// `Settlement`, and another replica's `Admission`. Returns the bytes per millisecond, and the
     /// longest queue of each stage in milliseconds.
     fn run_flood(rates: [u64; 3]) -> (u64, [u64; 3]) {
+        run_delayed_flood(rates, REPORT_DELAY_MS, 0)
+    }
+
+    fn run_delayed_flood(
+        rates: [u64; 3],
+        report_delay_ms: usize,
+        commit_ms: u64,
+    ) -> (u64, [u64; 3]) {
         let (mut windows, mut entry_count) = (Windows::default(), 0);
         let (mut applied_bytes, mut max_lags_ms) = ([0; 3], [0; 3]);
-        let mut reports = VecDeque::from([NetworkProgress::default(); REPORT_DELAY_MS]);
+        let mut reports = VecDeque::from(vec![NetworkProgress::default(); report_delay_ms]);
         for now_ms in 0..DURATION_MS {
             let progress = reports.pop_front().unwrap();
             while windows.compute_credit(&progress, u64::MAX, now_ms).allows_trades {
                 entry_count += 1;
                 let sum = windows.record_proposal(EntryBytes { trades: ENTRY_BYTES, other: 0 });
                 windows.record_commit(Some(entry_count), sum);
+                windows.record_commit_time(commit_ms, now_ms);
             }
             assert!(windows.compute_credit(&progress, 0, now_ms).allows_other);
             for stage in 0..3 {
@@ -261,6 +344,12 @@ mod tests {
             let (actual_rate, [_, lag_ms, _]) = run_flood([5 * rate, rate, 5 * rate]);
             assert!(actual_rate >= rate * 99 / 100 && lag_ms < 300, "{actual_rate}, {lag_ms}");
         }
+    }
+
+    #[test]
+    fn flood_keeps_its_rate_if_reports_take_longer_than_a_period() {
+        let (rate, [lag_ms, ..]) = run_delayed_flood([100_000, 500_000, 100_000], 120, 40);
+        assert!(rate >= 95_000 && lag_ms < 120, "{rate}, {lag_ms}");
     }
 
     #[test]
@@ -292,6 +381,8 @@ mod tests {
     fn close_stops_only_heavy_trades_under_overload_or_what_exceeds_the_memory() {
         assert_eq!(measure_stall_ms(Windows::default(), 0), [3_000, 4_110]);
         assert_eq!(measure_stall_ms(Windows::default(), STANDING_QUEUE_BYTES), [250, 4_110]);
+        let windows = Windows { overlaps_close: true, ..Windows::default() };
+        assert_eq!(measure_stall_ms(windows, STANDING_QUEUE_BYTES), [1_250, 4_110]);
         let windows = Windows { max_settlement_bytes: 200 * ENTRY_BYTES, ..Windows::default() };
         assert_eq!(measure_stall_ms(windows, 0), [1_500, 2_110]);
     }

@@ -332,6 +332,11 @@ impl Admission {
         self.intake.as_ref().is_some_and(|intake| intake.unmatched.contains(number))
     }
 
+    /// Returns the number of trades for which [`Self::is_match_expected`] holds.
+    pub fn count_unmatched_trades(&self) -> u64 {
+        self.intake.as_ref().map_or(0, |intake| intake.unmatched.count_trades() as u64)
+    }
+
     /// From rules 6: returns whether the trade is unmatched, and unknown to [`crate::Settlement::is_trade_pending`].
     pub fn owns_trade(&self, number: TradeNumber) -> bool {
         self.intake.as_ref().is_some_and(|intake| intake.unmatched.owns_trade(number))

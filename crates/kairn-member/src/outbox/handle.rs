@@ -176,6 +176,13 @@ impl Outbox {
         let effects = state.take_effects(Instant::now());
         *wake_time = state.find_send_time();
         metrics.set_outbox_size(state.count_unsigned_rows(), state.count_commands());
+        let cause = state.get_delay().and_then(|delay| match delay {
+            RowDelay::Deferred(_) => Some("quota"),
+            RowDelay::Window => Some("window"),
+            RowDelay::Books => Some("books"),
+            RowDelay::Starting | RowDelay::NotActive | RowDelay::TakingOver => None,
+        });
+        metrics.outbox_delays.lock().set_state(cause, Instant::now());
         self.room_available.notify_one();
         (effects, *wake_time)
     }

@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, time::Duration};
 use kairn_api::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
-    Credit, EntryBytes, LaneId, NetworkProgress, OrderedQueue, StreamItem, Windows,
+    Credit, EntryBytes, ExpectedMatches, NetworkProgress, OrderedQueue, StreamItem, Windows,
     compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog, fit_unsettled_to_memory,
 };
 use kairn_gateway::BundledCommand;
-use kairn_http::{Hop, HopStats};
+use kairn_http::{Hop, HopStats, StateTimes};
 use kairn_ledger::Admission;
 use kairn_protocol::{Command, CommandStream, GatewayId, NodeEpoch, Principal, SignedCommand};
 use parking_lot::Mutex;
@@ -34,11 +34,16 @@ const LONG_ROW_BYTES: usize = 80;
 /// Signers below their fair share may exceed a batch's allowance by this fraction of its limit, so that
 /// they need not wait for the `Freeze` of a full batch to apply.
 const LIGHT_EXCESS_DIVISOR: u64 = 16;
-/// What a signer may save of its share: about that of a batch, so that it stays light while a close
-/// lowers the capacity.
-const SAVED_ROWS_PER_CORE: u64 = 1 << 14;
+/// The credit that all members together may save: a few seconds of their shares, so that they stay light while a close
+/// lowers the capacity. Heavy members get nothing while the others spend it at the start of an overload.
+const SAVED_ROWS_PER_CORE: u64 = 1 << 20;
+/// The credit is divided among at least this many members.
+const MIN_SAVING_MEMBERS: u64 = 64;
+/// With fewer cores, admitting trades during a close would delay the close by as much as it gains.
+const MIN_OVERLAPPING_CORES: usize = 4;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
+const SHARES_INTERVAL: Duration = Duration::from_millis(100);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest time between two entries while commands wait and the windows have room.
@@ -56,6 +61,9 @@ pub(crate) struct ProposalQueue {
     is_entry_due: Notify,
     /// No command is proposed while another task holds this.
     pub(super) gate: tokio::sync::Mutex<()>,
+    pub expected_matches: Mutex<ExpectedMatches>,
+    /// Why heavy trades could not be proposed.
+    pub delays: Mutex<StateTimes>,
 }
 
 #[derive(Default)]
@@ -185,6 +193,14 @@ impl ProposalQueue {
         self.wake_proposer(queues, Instant::now());
     }
 
+    async fn update_shares(&self) {
+        loop {
+            let share_counts = self.expected_matches.lock().list_shares();
+            self.queues.lock().trades.fair_queue.set_shares(share_counts);
+            tokio::time::sleep(SHARES_INTERVAL).await;
+        }
+    }
+
     async fn release_expired_commands(&self) {
         loop {
             tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
@@ -212,12 +228,6 @@ impl ProposalQueue {
     /// Returns whether even the fastest recent commit was slow.
     pub fn is_congested(&self) -> bool {
         !self.queues.lock().pacer.get_excess_delay().is_zero()
-    }
-
-    /// Returns `byte_count` to a lane's share. A member that matches for many others would otherwise fall behind
-    /// without bound.
-    pub fn refund_matches(&self, lane_id: LaneId, byte_count: u64) {
-        self.queues.lock().trades.fair_queue.refund_bytes(lane_id, byte_count);
     }
 
     /// Drops the queued commands if none has arrived for `max_age`.
@@ -283,12 +293,14 @@ fn sort_by_arrival(commands: &mut [QueuedCommand]) {
 /// Proposes queued commands for as long as this replica leads.
 pub(super) async fn propose_commands(node: &Node) {
     let (windows, (sender, receiver)) = (Mutex::default(), mpsc::unbounded_channel());
-    tokio::join!(biased; record_commits(node, &windows, receiver), propose_entries(node, &windows, sender), node.proposals.release_expired_commands());
+    let start = Instant::now();
+    tokio::join!(biased; record_commits(node, &windows, start, receiver), propose_entries(node, &windows, start, sender), node.proposals.release_expired_commands(), node.proposals.update_shares());
 }
 
 async fn record_commits(
     node: &Node,
     windows: &Mutex<Windows>,
+    start: Instant,
     mut entries: mpsc::UnboundedReceiver<ProposedEntry>,
 ) {
     while let Some(ProposedEntry { proposal, sum, command_count, time }) = entries.recv().await {
@@ -296,6 +308,8 @@ async fn record_commits(
         windows.lock().record_commit(index, sum);
         node.proposals.record_commit(time);
         if index.is_some() {
+            let [duration_ms, now_ms] = [time, start].map(|it| it.elapsed().as_millis() as u64);
+            windows.lock().record_commit_time(duration_ms, now_ms);
             node.relay.hop_stats.lock().record_message(Hop::Commit, time.elapsed(), command_count);
         }
     }
@@ -304,10 +318,10 @@ async fn record_commits(
 async fn propose_entries(
     node: &Node,
     windows: &Mutex<Windows>,
+    start: Instant,
     entries: mpsc::UnboundedSender<ProposedEntry>,
 ) {
-    let (queue, start) = (&node.proposals, Instant::now());
-    let interval = compute_entry_interval(node);
+    let (queue, interval) = (&node.proposals, compute_entry_interval(node));
     queue.queues.lock().trades.reset_cursors();
     queue.queues.lock().other.reset_cursors();
     queue.queues.lock().pacer = Pacer::new(PacerLimits {
@@ -317,20 +331,25 @@ async fn propose_entries(
         backoff_percent: ENTRY_BACKOFF_PERCENT,
     });
     windows.lock().max_settlement_bytes = count_backlog_trades(node) as u64 * TYPICAL_TRADE_BYTES;
+    windows.lock().overlaps_close = node.core_count >= MIN_OVERLAPPING_CORES;
     let (mut last_message, mut proposed_date) = (start, None);
     loop {
         queue.wait_for_entry().await;
         let gate = queue.gate.lock().await;
         let progress = node.consensus.compute_network_progress();
+        let member_count = MIN_SAVING_MEMBERS.max(node.directory.read().member_count() as u64);
         let queued_bytes = {
             let trades = &mut queue.queues.lock().trades;
-            trades.fair_queue.max_saved_rows = SAVED_ROWS_PER_CORE * node.core_count as u64;
+            trades.fair_queue.max_saved_rows =
+                SAVED_ROWS_PER_CORE * node.core_count as u64 / member_count;
             trades.count_bytes()
         };
         let now_ms = start.elapsed().as_millis() as u64;
         let mut credit = windows.lock().compute_credit(&progress, queued_bytes, now_ms);
         let is_window_full = !(credit.allows_trades && credit.allows_other);
+        let window_cause = (!credit.allows_trades).then(|| windows.lock().get_delay_cause());
         limit_to_batch_room(&mut credit, node, &windows.lock(), &progress);
+        let cause = window_cause.or((!credit.allows_trades).then_some("batch"));
         if !propose_date_before_trades(node, &mut proposed_date) {
             (credit.allows_trades, credit.allows_light_trades) = (false, false);
         }
@@ -341,7 +360,9 @@ async fn propose_entries(
                 last_message = Instant::now();
                 node.consensus.request_reports();
             }
+            queue.delays.lock().set_state(cause, Instant::now());
             tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
+            queue.delays.lock().set_state(None, Instant::now());
             continue;
         }
         let sum = windows.lock().record_proposal(bytes);

@@ -187,12 +187,16 @@ fn register_recorded(registry: &mut Registry, node: &Node) {
     let Recorded { finality, free_disk_bytes } = node.metrics.recorded.lock().clone();
     node.intake.metrics.lock().register_metrics(registry);
     crate::relay::get_hop_stats(node).register_metrics(registry);
+    let (delays, help) = (node.proposals.delays.lock().clone(), "Time in which trades were held");
+    delays.register_metric(registry, "proposal_delay_seconds", help);
+    let unmatched_count = Some(node.admission_progress.borrow().unmatched_trade_count);
     let help = "Per batch, from its scheduled close until this replica applied Settle";
     registry.register("finality_seconds", help, finality);
     let min_free_disk_bytes = Some(node.config.tuning.min_free_disk_bytes);
     register_gauges(
         registry,
         &[
+            ("unmatched_trades", "Recent trades that wait for their match", unmatched_count),
             ("free_disk_bytes", "Free space for the data directory", free_disk_bytes),
             ("min_free_disk_bytes", "Trades are refused below this space", min_free_disk_bytes),
         ],

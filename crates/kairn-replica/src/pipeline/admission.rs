@@ -183,7 +183,7 @@ impl AdmissionStage {
             node.proposals.record_applied_sequences(&admission, output.admitted.iter_signers());
         }
         let counterparties = output.admitted.iter_unmatched_counterparties();
-        node.relay.expected_matches.lock().add_trades(counterparties);
+        node.proposals.expected_matches.lock().add_trades(counterparties);
         deliver_replies(node, index, output.replies, false);
         self.trade_index.insert(&output.new_records)?;
         self.trade_index.drop_dates_before(admission.index_floor());
@@ -285,6 +285,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         progress.index = index;
         progress.collecting_trade_count = admission.collecting_trade_count().into();
         progress.unsettled_trade_count = admission.count_unsettled_trades();
+        progress.unmatched_trade_count = admission.count_unmatched_trades();
         progress.accepted_trade_count = admission.accepted_trade_count();
         progress.max_batches_in_flight =
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());

@@ -23,6 +23,9 @@ use self::{
 pub(crate) use self::{admission::count_backlog_trades, early_preparation::EarlyPreparation};
 use crate::{node::Node, supervisor::Supervisor};
 
+/// The jobs that may wait for `Admission`. Each takes it about a millisecond, and on a busy machine the task that
+/// passes them on can wait for a core much longer.
+const MAX_PREPARED_JOBS: usize = 32;
 /// The entries that may wait for `Settlement`. `AdmissionStage` also bounds their trades.
 const MAX_ADMITTED_ENTRIES: usize = 8192;
 
@@ -35,7 +38,7 @@ pub(crate) fn start_stages(
     history: History,
     index: LogIndex,
 ) {
-    let (prepared_sender, prepared) = mpsc::channel(2);
+    let (prepared_sender, prepared) = mpsc::channel(MAX_PREPARED_JOBS);
     let (admitted_sender, admitted) = mpsc::channel(MAX_ADMITTED_ENTRIES);
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);

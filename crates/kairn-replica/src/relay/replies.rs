@@ -86,12 +86,7 @@ fn list_origins(entry: &Entry, endorsements: &[Option<Endorsement>]) -> Option<A
     let origins = commands.iter().map(|command| {
         let endorsement = endorsements.next().and_then(Option::as_ref);
         let route = endorsement.map(|it| (it.gateway, it.member_key));
-        Origin {
-            signature: command.signature,
-            payload_bytes: command.payload.len() as u64,
-            awaited_stream: find_awaited_stream(command),
-            route,
-        }
+        Origin { signature: command.signature, awaited_stream: find_awaited_stream(command), route }
     });
     Some(origins.collect())
 }
@@ -104,21 +99,15 @@ fn find_awaited_stream(command: &SignedCommand) -> Option<StreamId> {
     is_awaited.then(|| member.into())
 }
 
-/// Summarizes `reply`, and refunds a part of its share of the leader's queue if its member owes matches.
-fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> ReplySummary {
+/// Summarizes `reply`, and counts the matches in it.
+fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply) -> ReplySummary {
     let counts = RowCounts::new(&reply.outcome);
-    let (match_count, refund_bytes) = match reply.signer {
-        Principal::Member(member) if counts.row_count > 0 => {
-            let mut expected = node.relay.expected_matches.lock();
-            let refund_bytes = expected.compute_refund(member, origin.payload_bytes);
-            (expected.take_matches(member, counts.duplicate_count), refund_bytes)
+    let match_count = match reply.signer {
+        Principal::Member(member) if counts.duplicate_count > 0 => {
+            node.proposals.expected_matches.lock().take_matches(member, counts.duplicate_count)
         }
-        _ => (0, 0),
+        _ => 0,
     };
-    if refund_bytes > 0 {
-        let lane_id = (reply.signer, origin.route.map(|(gateway, _)| gateway));
-        node.proposals.refund_matches(lane_id, refund_bytes);
-    }
     ReplySummary::new(&reply.outcome, counts, match_count)
 }
 
@@ -161,9 +150,7 @@ pub(crate) fn deliver_replies(
         let command = CommandId { digest: reply.command_digest, signature };
         WaiterKey { signer: reply.signer, sequence: reply.sequence, command }
     };
-    let summaries = Vec::from_iter(
-        replies.iter().map(|it| account_for_reply(node, it, &origins[it.index_in_entry as usize])),
-    );
+    let summaries = Vec::from_iter(replies.iter().map(|it| account_for_reply(node, it)));
     for refusal in summaries.iter().filter_map(ReplySummary::refusal) {
         node.intake.metrics.lock().extend_refusal_series(refusal);
     }

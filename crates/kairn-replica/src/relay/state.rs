@@ -10,7 +10,6 @@ use std::{
 };
 
 use kairn_api::PairKey;
-use kairn_coordinator::flow::ExpectedMatches;
 use kairn_gateway::{
     ReplySummary, WaiterKey,
     link::{GatewayDirectory, compute_topology_hash},
@@ -37,7 +36,6 @@ pub(super) struct PreparedOrigins {
 
 pub(super) struct Origin {
     pub signature: Signature,
-    pub payload_bytes: u64,
     /// The stream that is flushed once it has the command.
     pub awaited_stream: Option<StreamId>,
     /// The gateway that sent the command, and the key for which its reply is sealed.
@@ -62,7 +60,6 @@ pub(crate) struct Relay {
     pub topology_hash: AtomicU64,
     /// Whether this replica's disk, or a majority's, is nearly full.
     pub is_disk_full: AtomicBool,
-    pub expected_matches: Mutex<ExpectedMatches>,
     /// Each signals that a member waits for its stream to show a command; see [`Self::watch_flushes`].
     flush_signals: Mutex<BTreeMap<StreamId, watch::Sender<()>>>,
     /// By member key.

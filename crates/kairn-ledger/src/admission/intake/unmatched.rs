@@ -90,6 +90,10 @@ impl UnmatchedTrades {
         ExpectedMatches { trades: self.trades.clone_range(&numbers), numbers }
     }
 
+    pub fn count_trades(&self) -> usize {
+        self.trades.len()
+    }
+
     pub fn contains(&self, number: TradeNumber) -> bool {
         self.trades.get(number).is_some()
     }
