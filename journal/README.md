@@ -13,6 +13,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Holders of record, an instrument's life, and distributions](asset-servicing.md)
 - [The close of rules 6](close.md)
 - [The path from the close of a batch to its finality](close-path.md)
+- [The cost of a close, an opening and the end of an outage](close-cost.md)
 - [Resolving gridlock](gridlock.md)
 - [Matching, conflicts and shared trade ids](matching.md)
 - [What a batch costs the ledger under rules 6](rules-6-cost.md)

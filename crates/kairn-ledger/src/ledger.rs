@@ -156,6 +156,11 @@ impl Ledger {
         self.settlement.is_funding_ready()
     }
 
+    /// See [`Settlement::prepare_close`].
+    pub fn prepare_close(&mut self) -> bool {
+        self.settlement.prepare_close()
+    }
+
     /// Does one step of [`Settlement::prepare_close`] or [`Settlement::prepare_freeze`], and returns
     /// whether there was one to do.
     pub fn prepare_step(&mut self) -> bool {

@@ -9,6 +9,9 @@ use kairn_protocol::{AssetId, MemberId, limits::MAX_AMOUNT};
 /// deliveries" is equivalent to an unlimited one.
 pub trait Cover: Sync {
     fn get_cover(&self, member: MemberId, asset: AssetId) -> u64;
+
+    /// Starts to load what [`Self::get_cover`] reads, for a caller that has several covers to read.
+    fn prefetch_cover(&self, _member: MemberId, _asset: AssetId) {}
 }
 
 impl<F: Fn(MemberId, AssetId) -> u64 + Sync> Cover for F {

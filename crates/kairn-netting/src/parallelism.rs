@@ -1,11 +1,15 @@
 //! The choice between the calling thread and rayon. It never changes a result.
 
-use std::{cmp::Reverse, sync::Mutex};
+use std::{cmp::Reverse, mem::MaybeUninit, sync::Mutex};
 
 use rayon::prelude::*;
 
 /// Below this many trades, waking other threads costs more than it saves.
 const MIN_PARALLEL_TRADES: usize = 32_768;
+const PAGE_BYTES: usize = 1 << 12;
+const HUGE_PAGE_BYTES: usize = 1 << 21;
+/// The allocator nearly always serves a smaller buffer from memory that was used before.
+const MIN_TOUCHED_BYTES: usize = 1 << 24;
 
 /// The threads that a computation may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +86,16 @@ impl Parallelism {
                 let (lower, _, upper) = items.select_nth_unstable(items.len() / 2);
                 self.join(|| self.sort_items(lower), || self.sort_items(upper));
             }
+        }
+    }
+
+    /// Writes to each page of `memory`, if it is large. A page fault costs more than filling the page, so
+    /// one thread can then fill it several times as fast.
+    pub fn touch_pages(self, memory: &mut [MaybeUninit<u8>]) {
+        if self == Self::CurrentPool && memory.len() >= MIN_TOUCHED_BYTES {
+            self.map(memory.chunks_mut(HUGE_PAGE_BYTES), |chunk| {
+                chunk.iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(0));
+            });
         }
     }
 

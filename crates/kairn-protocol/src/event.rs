@@ -4,6 +4,8 @@
 //! on every replica, and a member's books are a function of its stream alone. The streams together
 //! hold every recorded command, so an auditor can recompute the whole history from them.
 
+use std::mem::MaybeUninit;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
@@ -285,8 +287,10 @@ impl EventBuffer {
         self.ends.push((stream, self.bytes.len()));
     }
 
-    pub fn reserve_bytes(&mut self, byte_count: usize) {
+    /// Returns the reserved memory, so that a caller with several threads can take its page faults.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> &mut [MaybeUninit<u8>] {
         self.bytes.reserve(byte_count);
+        &mut self.bytes.spare_capacity_mut()[..byte_count]
     }
 
     /// Appends an event that is already encoded.

@@ -145,9 +145,10 @@ impl Statement {
             salt,
             extension,
         } = self;
-        let number_count = retried.len() + rolled.iter().map(|it| it.1.len()).sum::<usize>();
+        let sets = rolled.iter().map(|(_, numbers)| numbers).chain([retried]);
+        let set_bytes: usize = sets.map(TradeNumberSet::count_bytes).sum();
         let mut bytes =
-            Vec::with_capacity(8 * (transfers.len() + balances.len()) + 2 * number_count + 256);
+            Vec::with_capacity(8 * (transfers.len() + balances.len()) + set_bytes + 512);
         encode_into(&(batch_id, member, call_digest), &mut bytes);
         retried.append_encoding(&mut bytes);
         let get_fields = |it: &StatementTransfer| {

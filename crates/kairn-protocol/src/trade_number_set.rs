@@ -30,6 +30,21 @@ impl TradeNumberSet {
         self.last = number.0;
     }
 
+    /// Appends the numbers of `later`, which must be greater than all earlier ones.
+    pub fn append(&mut self, later: &Self) {
+        let mut bytes = &later.differences.bytes[..];
+        let Ok(first) = decode_next(&mut bytes) else { return };
+        self.push(TradeNumber(first));
+        self.differences.bytes.extend_from_slice(bytes);
+        self.differences.count += later.len() - 1;
+        self.last = later.last;
+    }
+
+    /// Returns the length of the stored differences, which is about that of the encoding.
+    pub fn count_bytes(&self) -> usize {
+        self.differences.bytes.len()
+    }
+
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = TradeNumber> + '_ {
         self.differences.iter().scan(0u64, |number, difference| {
@@ -123,5 +138,21 @@ impl FromIterator<TradeNumber> for TradeNumberSet {
         let mut set = Self::default();
         ascending_numbers.into_iter().for_each(|number| set.push(number));
         set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn appending_equals_pushing_each_number() {
+        let numbers = [1, 2, 200, 20_000, 1 << 40, (1 << 40) + 1].map(TradeNumber);
+        for split_index in 0..=numbers.len() {
+            let (lower, upper) = numbers.split_at(split_index);
+            let mut set = TradeNumberSet::from_iter(lower.iter().copied());
+            set.append(&upper.iter().copied().collect());
+            assert_eq!(set, TradeNumberSet::from_iter(numbers));
+        }
     }
 }

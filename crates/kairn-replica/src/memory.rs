@@ -4,7 +4,10 @@
 //! process's first batch take seconds. The binary's allocator keeps what is freed here. See
 //! `journal/memory.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use crate::{ReplicaError, node::Node};
 
@@ -13,15 +16,18 @@ const BYTES_PER_POSITION: u64 = 32;
 const BLOCK_BYTES: u64 = 1 << 20;
 /// Enough for batches at the association's peak.
 const MAX_BLOCK_COUNT: u64 = 512;
+/// A burst needs arrays of many megabytes, which scattered small blocks cannot serve.
+const BURST_BLOCK_BYTES: usize = 32 << 20;
+const PAGE_BYTES: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs on a worker. It touches `tuning.min_prefault_bytes` at once, and follows the network's growth up
-/// to [`MAX_BLOCK_COUNT`] blocks.
+/// to [`MAX_BLOCK_COUNT`] blocks. After each batch, it touches what an opening or the end of an outage would need.
 pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
     let min_count = node.config.tuning.min_prefault_bytes / BLOCK_BYTES;
     let max_count = min_count.max(MAX_BLOCK_COUNT);
     let mut touched_count = 0;
-    while touched_count < max_count {
+    loop {
         crate::watch::wait_until(&node.is_serving, |is_serving| *is_serving).await;
         let directory = node.get_directory();
         let position_count = (directory.member_count() * directory.asset_count()) as u64;
@@ -33,7 +39,17 @@ pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
             drop(std::hint::black_box(blocks));
             touched_count = block_count;
         }
+        touch_free_memory(node.burst_bytes.swap(0, Ordering::Relaxed));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
+}
+
+/// Leaves about `byte_count` bytes of the heap free and touched. Free ranges are used first, so a repeat is cheap.
+fn touch_free_memory(byte_count: usize) {
+    let blocks = (0..byte_count / BURST_BLOCK_BYTES).map(|_| {
+        let mut block = Vec::<u8>::with_capacity(BURST_BLOCK_BYTES);
+        block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|it| _ = it.write(1));
+        block
+    });
+    drop(std::hint::black_box(Vec::from_iter(blocks)));
 }

@@ -1,6 +1,9 @@
 //! The state that a replica's tasks share.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize},
+};
 
 use kairn_consensus::Consensus;
 use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
@@ -90,6 +93,8 @@ pub(crate) struct Node {
     /// When `is_serving` last changed while batches were scheduled, which a new network's start is not.
     pub serving_change_time: Mutex<Option<Instant>>,
     pub is_disk_low: AtomicBool,
+    /// The free memory that the heap should have, until the worker that touches it has read this.
+    pub burst_bytes: AtomicUsize,
     pub faults: watch::Sender<Faults>,
 }
 

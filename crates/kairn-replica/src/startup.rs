@@ -209,6 +209,7 @@ pub(crate) async fn run_replica_with_console(
         intake: Default::default(),
         proposals: Default::default(),
         last_result: Mutex::default(),
+        burst_bytes: Default::default(),
         final_totals: Default::default(),
         early_preparation,
         broadcast,

@@ -1,7 +1,7 @@
 //! One member's amounts by asset.
 
 use hashbrown::HashMap;
-use kairn_protocol::AssetId;
+use kairn_protocol::{AssetId, prefetch_line};
 
 /// The number of non-zero amounts below which a map stays sparse.
 const MIN_DENSE_COUNT: usize = 256;
@@ -25,6 +25,12 @@ impl AssetMap {
     #[inline]
     pub fn get(&self, asset: AssetId) -> u64 {
         self.dense.get(asset.to_index()).or_else(|| self.sparse.get(&asset)).copied().unwrap_or(0)
+    }
+
+    /// Starts to load the amount of `asset`, if it is in the array.
+    #[inline]
+    pub fn prefetch_amount(&self, asset: AssetId) {
+        prefetch_line(&self.dense, asset.to_index().min(self.dense.len()) * size_of::<u64>());
     }
 
     /// Replaces the amount of `asset` with `change(amount)`.

@@ -88,6 +88,26 @@ impl Cover for BatchCover<'_> {
         };
         if cap == 0 { 0 } else { cap.min(account.balances.get(asset)) }
     }
+
+    #[inline]
+    fn prefetch_cover(&self, member: MemberId, asset: AssetId) {
+        self.accounts[member.to_index()].balances.prefetch_amount(asset);
+    }
+}
+
+/// The cover of members that authorise everything.
+pub(super) struct BalanceCover<'a>(pub &'a [Account]);
+
+impl Cover for BalanceCover<'_> {
+    #[inline]
+    fn get_cover(&self, member: MemberId, asset: AssetId) -> u64 {
+        self.0[member.to_index()].balances.get(asset)
+    }
+
+    #[inline]
+    fn prefetch_cover(&self, member: MemberId, asset: AssetId) {
+        self.0[member.to_index()].balances.prefetch_amount(asset);
+    }
 }
 
 /// The batch authorisation is drawn first.

@@ -257,6 +257,14 @@ impl Settlement {
         }
     }
 
+    /// Returns about the new memory that one batch needs if a date opens, or a member ends a long outage.
+    pub fn estimate_burst_bytes(&self) -> usize {
+        match &self.0 {
+            ByRules::Legacy(_) => 0,
+            ByRules::Current(state) => state.estimate_burst_bytes(),
+        }
+    }
+
     /// Returns the number of settled trades, cancelled ones included.
     pub fn settled_trade_count(&self) -> u64 {
         dispatch!(&self.0, state => state.settled_trade_count())

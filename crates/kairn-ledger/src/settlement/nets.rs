@@ -6,6 +6,9 @@ use kairn_protocol::{AssetAmount, AssetId, StatementTransfer};
 
 use super::register::Account;
 
+/// Reading a balance prefetches the one this many ahead.
+const PREFETCH_DISTANCE: usize = 32;
+
 /// Returns the debit of `asset` among `nets`, which are in ascending order of asset.
 pub(super) fn get_debit(nets: &[(AssetId, i64)], asset: AssetId) -> u64 {
     let index = nets.binary_search_by_key(&asset, |(asset, _)| *asset);
@@ -34,7 +37,9 @@ pub(super) fn compute_balances(
     nets: &[(AssetId, i64)],
 ) -> Option<Vec<AssetAmount>> {
     let mut balances = Vec::with_capacity(nets.len());
+    let mut later_nets = nets.iter().skip(PREFETCH_DISTANCE);
     for &(asset, net) in nets {
+        later_nets.next().inspect(|later| account.balances.prefetch_amount(later.0));
         let amount = account.balances.get(asset).checked_add_signed(net)?;
         balances.push(AssetAmount { asset, amount });
     }

@@ -97,8 +97,14 @@ fn settle_by_rules_6(problem: &Problem) -> Vec<bool> {
     let is_authorised =
         &Vec::from_iter(problem.statuses.iter().map(|it| *it == MemberStatus::Active));
     let funding = Funding { cover: &problem.cover, is_authorised, is_readmission_enabled: true };
-    let close =
-        close_batch(&batch, &backlog, &funding, None, Parallelism::CurrentPool, &mut |_| ());
+    let close = close_batch(
+        &batch,
+        &backlog,
+        &funding,
+        Default::default(),
+        Parallelism::CurrentPool,
+        &mut |_| (),
+    );
     let mut is_settled = vec![false; problem.batch.trades().len()];
     for it in (0..SHARD_COUNT).flat_map(|shard| close.iter_settled(shard, &batch, &backlog)) {
         is_settled

@@ -4,8 +4,11 @@ use kairn_protocol::{AssetId, BatchId, Exclusion, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Backlog, Blocker, Close, FrozenBatch, SHARD_COUNT, backlog::SweepCursor, frozen::SlotKey,
-    result::build_close, selection::ShardState,
+    Backlog, Blocker, Close, FrozenBatch, SHARD_COUNT,
+    backlog::SweepCursor,
+    frozen::SlotKey,
+    result::build_close,
+    selection::{InitialSlots, ShardState},
 };
 use crate::{Cover, Parallelism};
 
@@ -80,7 +83,8 @@ pub fn adopt_decision(
     let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
     let shards =
         batch.map_shards(parallelism, decision.shards.iter().enumerate(), |(index, decision)| {
-            let (mut shard, _) = ShardState::new(index, batch, backlog, cover);
+            let slots = InitialSlots::new(index, batch, backlog, cover).slots;
+            let mut shard = ShardState::new(index, batch, backlog, cover, slots);
             shard.follow_decision(decision).ok_or(InvalidDecision::Trades(index))?;
             Ok(shard)
         });

@@ -3,8 +3,7 @@
 use std::{ops::Range, sync::OnceLock};
 
 use fixedbitset::FixedBitSet;
-use itertools::Itertools;
-use kairn_protocol::{AssetId, BatchId, MemberId, Trade, TradeNumber, prefetch_line};
+use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber, prefetch_line};
 
 use super::{
     Blocker, EligibleTrade, SHARD_COUNT, TradeCopy,
@@ -12,8 +11,7 @@ use super::{
     record::{Record, convert_to_age, count_books, get_book, get_instrument, get_order, get_shard},
 };
 use crate::{
-    Cover, Parallelism,
-    cover::get_capped_cover,
+    Parallelism,
     grouping::{Grouped, convert_counts_to_starts},
     pairs::{count_pairs, get_pair_index},
     ranked_set::RankedSet,
@@ -21,9 +19,6 @@ use crate::{
 
 /// Placing a record prefetches the place of the one this many ahead.
 const PREFETCH_DISTANCE: usize = 16;
-
-/// No capped cover has this value.
-pub(super) const UNKNOWN_COVER: u64 = u64::MAX;
 
 /// A trade with the slots of its two securities positions.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,7 +77,17 @@ impl ItemExtras {
 
 /// A securities position within a shard.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub(super) struct SlotKey {
     pub book: u16,
@@ -114,8 +119,6 @@ pub(super) struct FrozenShard {
     pub nets: Vec<i128>,
     /// By slot, with the withdrawn trades. It saturates.
     pub gross_sales: Vec<u64>,
-    /// A cache, by slot: its cover, or [`UNKNOWN_COVER`]. It is empty until the covers are read.
-    pub covers: Vec<u64>,
     /// By slot: its first sale. One more entry ends the last slot.
     sale_starts: Vec<u32>,
     /// By book: its first slot. One more entry ends the last book.
@@ -165,7 +168,6 @@ impl FrozenShard {
             keys: vec![SlotKey::new(0, MemberId(0)); slot_count],
             nets: vec![0; slot_count],
             gross_sales: vec![0; slot_count],
-            covers: Vec::new(),
             sale_starts,
             slot_starts: (0..=book_count).map(|it| slots.get_rank(it * member_count)).collect(),
             purchases_by_slot: OnceLock::new(),
@@ -299,8 +301,6 @@ pub struct FrozenBatch {
     /// Both are with the withdrawn trades, and without the moved ones.
     pub(super) edge_count: u64,
     pub(super) leg_count: u64,
-    /// By member: whether the shards' cached covers of it are outdated.
-    pub(super) has_outdated_covers: Vec<bool>,
     /// The number of trades that were moved from the backlog.
     pub(super) moved_count: u64,
     /// Without the withdrawn trades.
@@ -329,7 +329,6 @@ impl FrozenBatch {
             member_count,
             edge_count: edges.edge_count(),
             leg_count: leg_counts.iter().sum(),
-            has_outdated_covers: vec![false; member_count],
             moved_count: 0,
             edges,
             shards,
@@ -387,37 +386,6 @@ impl FrozenBatch {
         function: impl Fn(T) -> R + Send + Sync,
     ) -> Vec<R> {
         parallelism.map_largest_first(inputs, |index| self.shards[index].items.len(), function)
-    }
-
-    /// Reads the covers, and builds an index, that a close needs. That changes no result, provided that the caller
-    /// reports each difference from the close's cover with [`Self::note_cover_change`].
-    pub fn cache_covers(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
-        let parallelism = parallelism.limit_to(self.count_trades());
-        self.has_outdated_covers.fill(false);
-        let (sizes, shards) = (self.list_shard_sizes(), self.shards.iter_mut().enumerate());
-        let get_size = |index| sizes[index];
-        parallelism.map_largest_first(shards, get_size, |(index, shard)| {
-            shard.get_purchases_by_member();
-            shard.covers = vec![UNKNOWN_COVER; shard.keys.len()];
-            for slot in shard.items.iter().map(|item| item.seller_slot as usize).dedup() {
-                let SlotKey { book, member } = shard.keys[slot];
-                shard.covers[slot] =
-                    get_capped_cover(cover, member, get_instrument(index, book.into()));
-            }
-        });
-    }
-
-    /// Discards the cached cover of `member` in `asset`, or in all assets if that is `None`.
-    pub fn note_cover_change(&mut self, member: MemberId, asset: Option<AssetId>) {
-        let Some(asset) = asset else {
-            return self.has_outdated_covers.get_mut(member.to_index()).map_or((), |it| *it = true);
-        };
-        let shard = &mut self.shards[get_shard(asset)];
-        if !shard.covers.is_empty()
-            && let Some(slot) = shard.find_slot(SlotKey::new(get_book(asset), member))
-        {
-            shard.covers[slot as usize] = UNKNOWN_COVER;
-        }
     }
 
     /// Returns the trade with the number, instrument and seller of `trade`, unless it is not here or was

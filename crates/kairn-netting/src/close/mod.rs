@@ -48,7 +48,8 @@ pub use frozen::FrozenBatch;
 use kairn_protocol::AssetId;
 pub use record::{Blocker, EligibleTrade, SHARD_COUNT, get_shard};
 pub use result::{Close, ClosedShard, TradeChange};
-use selection::{Context, ShardState, select_trades};
+pub use selection::SlotCache;
+use selection::{Context, InitialSlots, ShardState, select_trades};
 pub use trade_copy::TradeCopy;
 pub use transfers::{Net, Transfers};
 
@@ -70,6 +71,15 @@ pub struct Funding<'a> {
     pub is_readmission_enabled: bool,
 }
 
+/// Work that was done for a close ahead of it. It changes no result.
+#[derive(Debug, Default)]
+pub struct Prepared<'a> {
+    /// An earlier result for the same batch, with any funding and withdrawals. Shards whose nets are
+    /// unchanged keep its transfers.
+    pub close: Option<&'a Close>,
+    pub slots: SlotCache,
+}
+
 /// A step of [`close_batch`], in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -86,9 +96,6 @@ pub enum Step {
 /// Decides which trades of `batch` and `backlog` settle. The result is a function of those two and
 /// `funding`. It calls `on_step` as each step ends, so that a caller with a clock can time them.
 ///
-/// `prepared` is an earlier result for the same batch, with any funding and withdrawals. Shards whose
-/// nets are unchanged keep its transfers.
-///
 /// # Panics
 ///
 /// If `funding.is_authorised` does not have one value per member of `batch`, or an earlier batch had
@@ -97,7 +104,7 @@ pub fn close_batch(
     batch: &FrozenBatch,
     backlog: &Backlog,
     funding: &Funding,
-    prepared: Option<&Close>,
+    prepared: Prepared,
     parallelism: Parallelism,
     on_step: &mut dyn FnMut(Step),
 ) -> Close {
@@ -106,9 +113,20 @@ pub fn close_batch(
     assert!(backlog.members.len() <= member_count, "the backlog has over {member_count} members");
     let parallelism = parallelism.limit_to(batch.count_trades() + backlog.count_trades());
 
-    let shards = batch
-        .map_shards(parallelism, 0..SHARD_COUNT, |it| ShardState::new(it, batch, backlog, cover));
-    let (mut shards, slots_at_risk): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
+    let SlotCache { shards: cached, has_outdated_covers } = prepared.slots;
+    let cached = cached.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
+    let shards = batch.map_shards(parallelism, (0..SHARD_COUNT).zip(cached), |(index, cached)| {
+        let inputs = (index, batch, backlog, cover);
+        let initial = InitialSlots::update_or_build(cached, &has_outdated_covers, inputs);
+        let slots_at_risk = Vec::from_iter(initial.iter_slots_at_risk().map(|(key, slot)| {
+            (key.member.to_index(), (record::get_instrument(index, key.book.into()), slot))
+        }));
+        let shard = ShardState::new(index, batch, backlog, cover, initial.slots);
+        let losses = shard.iter_expected_losses(slots_at_risk.iter().map(|it| it.1.1)).collect();
+        (shard, slots_at_risk, losses)
+    });
+    let (mut shards, slots_at_risk, losses): (Vec<_>, Vec<_>, Vec<_>) =
+        shards.into_iter().collect();
     let members = frozen::iter_members(member_count);
     let cash_covers: Vec<_> =
         members.map(|it| get_capped_cover(cover, it, AssetId::CASH)).collect();
@@ -119,10 +137,7 @@ pub fn close_batch(
     let exclusion = input.exclude_members(&cash_covers, parallelism);
     on_step(Step::Exclusion);
 
-    let losses = parallelism
-        .map(shards.iter().filter(|_| !exclusion.exclusions.is_empty()), |it| {
-            it.iter_expected_losses().collect()
-        });
+    let losses = if exclusion.exclusions.is_empty() { Vec::new() } else { losses };
     let context = Context::new(batch, backlog, funding, cash_covers, &exclusion, &losses);
     let (work, sweep_cursor) = select_trades(&context, &mut shards, parallelism, on_step);
     let decision = Decision {
@@ -134,7 +149,7 @@ pub fn close_batch(
         shards: batch.map_shards(parallelism, &shards, ShardState::build_decision),
     };
     let close =
-        result::build_close((batch, backlog, cover), shards, decision, prepared, parallelism);
+        result::build_close((batch, backlog, cover), shards, decision, prepared.close, parallelism);
     let close = close.unwrap_or_else(|error| panic!("the selection is infeasible: {error}"));
     on_step(Step::Transfers);
     Close { caches: exclusion.caches, ..close }

@@ -1,9 +1,12 @@
 //! Converts the candidates to *items*: all selected, largest first, in 64-bit arithmetic.
 
+use std::hint::select_unpredictable;
+
 use hashbrown::HashMap;
+use kairn_protocol::prefetch_line;
 
 use super::problem::{Candidate, Problem};
-use crate::grouping::Grouped;
+use crate::grouping::{Grouped, convert_counts_to_starts};
 
 /// The limit on a slack, and on the sums of the items' amounts and quantities. No slack or flow can
 /// then overflow an `i64`, and no product of two such values an `i128`.
@@ -70,12 +73,14 @@ impl ItemTable {
                     || candidate.quantity == 0)
         });
 
-        let clamp_slacks = |slacks: &[i128]| {
-            Vec::from_iter(slacks.iter().map(|slack| (*slack).clamp(0, MAX_SUM.into()) as i64))
+        let clamp_slacks = |slacks: &[i128], min_slack: i64| {
+            let slacks = slacks.iter().map(|it| (*it).clamp(min_slack.into(), MAX_SUM.into()));
+            Vec::from_iter(slacks.map(|slack| slack as i64))
         };
-        let mut cash_slacks = clamp_slacks(problem.cash_slacks);
+        let mut cash_slacks = clamp_slacks(problem.cash_slacks, -MAX_SUM);
         // The slack of each position with all its deliveries selected, and none of its receipts.
-        let mut min_slacks = clamp_slacks(problem.securities_slacks);
+        let mut min_slacks = clamp_slacks(problem.securities_slacks, 0);
+        let mut class_starts = vec![0; SIZE_CLASS_COUNT + 1];
         for (_, candidate) in candidates.clone() {
             let (position, amount) = match candidate.is_selected {
                 true => (candidate.buyer_position, 0),
@@ -84,25 +89,33 @@ impl ItemTable {
             min_slacks[position as usize] -= candidate.quantity as i64;
             cash_slacks[candidate.buyer.to_index()] -= amount;
             cash_slacks[candidate.seller.to_index()] += amount;
+            class_starts[get_size_class(candidate.amount as i64) + 1] += 1;
         }
-        let mut securities_slacks = vec![MAX_SUM];
+        // Which positions are ample is unpredictable, so the loop has no branch on that.
+        let mut securities_slacks = vec![0; min_slacks.len() + 2];
+        let mut position_count = AMPLE_POSITION + 1;
         let positions = Vec::from_iter(min_slacks.into_iter().map(|min_slack| {
-            if min_slack >= 0 {
-                return AMPLE_POSITION;
-            }
-            securities_slacks.push(min_slack);
-            securities_slacks.len() as u32 - 1
+            securities_slacks[position_count as usize] = min_slack;
+            let position = select_unpredictable(min_slack < 0, position_count, AMPLE_POSITION);
+            position_count += u32::from(min_slack < 0);
+            position
         }));
+        securities_slacks.truncate(position_count as usize);
+        securities_slacks[AMPLE_POSITION as usize] = MAX_SUM;
 
-        let items = candidates.map(|(index, candidate)| {
-            (get_size_class(candidate.amount as i64), convert_to_item(index, candidate, &positions))
-        });
-        let items = Grouped::new(SIZE_CLASS_COUNT, items);
-        let class_starts = Vec::from_iter((0..=SIZE_CLASS_COUNT).map(|it| items.count_before(it)));
-        let items = items.into_values();
-        for item in &items {
+        // `class_starts[class + 1]` is the write cursor of `class`, and so ends as the start of the next.
+        let mut items =
+            vec![Item::default(); convert_counts_to_starts(&mut class_starts, 0) as usize];
+        for (index, candidate) in candidates {
+            let item = convert_to_item(index, candidate, &positions);
             securities_slacks[item.buyer_position as usize] += item.quantity;
+            let cursor = &mut class_starts[get_size_class(item.amount) + 1];
+            items[*cursor as usize] = item;
+            *cursor += 1;
+            // The processor's prefetcher does not follow the ends of all classes.
+            prefetch_line(&items, (*cursor as usize + 2) * size_of::<Item>());
         }
+        let class_starts = Vec::from_iter(class_starts.into_iter().map(|start| start as usize));
         Self { items, class_starts, cash_slacks, securities_slacks }
     }
 }
@@ -191,17 +204,22 @@ pub(super) struct ItemLists {
 
 impl ItemLists {
     pub fn new(table: &ItemTable) -> Self {
-        let items = table.items.iter().zip(0u32..);
-        let group_by_position = |get_position: fn(&Item) -> u32| {
-            let positions = items.clone().map(|(item, index)| (get_position(item) as usize, index));
-            let positions = Vec::from_iter(positions.filter(|it| it.0 != AMPLE_POSITION as usize));
-            Grouped::new(table.securities_slacks.len(), positions.iter().copied())
-        };
-        let buyers = items.clone().map(|(item, index)| (usize::from(item.buyer), index));
-        Self {
-            purchases: Grouped::new(table.cash_slacks.len(), buyers),
-            deliveries: group_by_position(|item| item.seller_position),
-            receipts: group_by_position(|item| item.buyer_position),
+        // One pass reads the items, which are far larger than these lists.
+        let mut buyers = Vec::with_capacity(table.items.len());
+        let mut sides = [(); 2].map(|_| (vec![(0u32, 0u32); table.items.len()], 0));
+        for (item, index) in table.items.iter().zip(0..) {
+            buyers.push(item.buyer);
+            let positions = [item.seller_position, item.buyer_position];
+            for ((entries, count), position) in sides.iter_mut().zip(positions) {
+                entries[*count] = (position, index);
+                *count += usize::from(position != AMPLE_POSITION);
+            }
         }
+        let [deliveries, receipts] = sides.map(|(entries, count)| {
+            let entries = entries[..count].iter().map(|it| (it.0 as usize, it.1));
+            Grouped::new(table.securities_slacks.len(), entries)
+        });
+        let buyers = buyers.iter().map(|buyer| usize::from(*buyer)).zip(0..);
+        Self { purchases: Grouped::new(table.cash_slacks.len(), buyers), deliveries, receipts }
     }
 }

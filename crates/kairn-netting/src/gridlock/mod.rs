@@ -34,11 +34,13 @@ use crate::Parallelism;
 
 const BASE_OPERATION_LIMIT: u64 = 1 << 25;
 const OPERATION_LIMIT_PER_CANDIDATE: u64 = 384;
+/// With larger deficits the search could overflow, so it is not started.
+const MAX_DEFICIT_SUM: u128 = 1 << 59;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resolution {
     /// The indexes of the candidates whose `is_selected` changes, in ascending order. It is empty
-    /// unless the sum of the selected candidates' weighted values rises.
+    /// unless that removes all deficits, or there are none and the sum of the weighted values rises.
     pub toggled: Vec<u32>,
     pub operation_count: u64,
 }
@@ -48,7 +50,7 @@ pub fn compute_operation_limit(candidate_count: usize) -> u64 {
     BASE_OPERATION_LIMIT + OPERATION_LIMIT_PER_CANDIDATE * candidate_count as u64
 }
 
-/// Returns the changes that give a covered selection of more weighted value, if it finds one. The
+/// Returns the changes that give a covered selection that is better than the given one, if it finds one. The
 /// result depends only on `problem`. It may leave out a trade that fits, or an older one for a newer.
 ///
 /// If the amounts and quantities sum to more than 2^61, the largest candidates keep their state.
@@ -57,6 +59,10 @@ pub fn compute_operation_limit(candidate_count: usize) -> u64 {
 ///
 /// If a candidate names a member or a position that has no slack in `problem`.
 pub fn resolve_gridlock(problem: &Problem, parallelism: Parallelism) -> Resolution {
+    let deficits = problem.cash_slacks.iter().map(|slack| slack.min(&0).unsigned_abs());
+    if deficits.fold(0, u128::saturating_add) > MAX_DEFICIT_SUM {
+        return Resolution { toggled: Vec::new(), operation_count: 0 };
+    }
     let mut solver = Solver::new(problem, parallelism.limit_to(problem.candidates.len()));
     solver.drop_impossible_items();
     solver.repair_securities((0..solver.securities_slacks.len() as u32).collect());
@@ -72,7 +78,7 @@ pub fn resolve_gridlock(problem: &Problem, parallelism: Parallelism) -> Resoluti
     Resolution { toggled, operation_count: solver.budget.get_operation_count() }
 }
 
-/// Returns whether toggling the candidates `toggled` keeps every debit covered, and gains value. Their
+/// Returns whether toggling the candidates `toggled` leaves every debit covered, and gains value or removes a deficit. Their
 /// amounts, and their quantities, must sum to less than 2^63.
 fn is_improvement(problem: &Problem, toggled: &[u32]) -> bool {
     let mut cash_changes = vec![0i64; problem.cash_slacks.len()];
@@ -88,10 +94,9 @@ fn is_improvement(problem: &Problem, toggled: &[u32]) -> bool {
         let value = if amount == 0 { problem.free_delivery_value } else { candidate.amount };
         gain += i128::from(sign * i64::from(candidate.weight)) * i128::from(value);
     }
-    let is_covered = |changes: &[i64], slacks: &[i128]| {
-        changes.iter().zip(slacks).all(|(change, slack)| *change >= 0 || *slack >= (-change).into())
-    };
-    gain > 0
-        && is_covered(&cash_changes, problem.cash_slacks)
-        && is_covered(&securities_changes, problem.securities_slacks)
+    let mut cash = cash_changes.iter().zip(problem.cash_slacks);
+    let mut securities = securities_changes.iter().zip(problem.securities_slacks);
+    (gain > 0 || problem.cash_slacks.iter().any(|slack| *slack < 0))
+        && cash.all(|(change, slack)| *slack >= (-change).into())
+        && securities.all(|(change, slack)| *change >= 0 || *slack >= (-change).into())
 }

@@ -17,8 +17,9 @@ pub struct Candidate {
     pub is_selected: bool,
 }
 
-/// A covered selection. A *slack* is a position's cover plus the net of all selected trades, including
-/// those that are no candidates. A negative slack counts as 0, so it may remain but never falls.
+/// A selection. A *slack* is a position's cover plus the net of all selected trades, including those that are
+/// no candidates. A negative slack of securities counts as 0, so it may remain but never falls. One of cash is
+/// a *deficit*, which a result must remove.
 #[derive(Clone, Copy, Debug)]
 pub struct Problem<'a> {
     /// Their order breaks ties. There must be fewer than 2^31.

@@ -426,21 +426,36 @@ fn snapshot_without_one_of_its_pages_is_refused() {
     );
 }
 
-/// In a ring, each member buys 0.4% more from the next than the one before buys from it.
 #[test]
 fn batch_of_over_a_million_trades_is_resolved_from_samples_on_any_threads() {
-    const RING_LENGTH: u16 = 8;
-    const BASE_COUNT: u32 = 132_000;
+    let flow_percent = close_large_ring(8, 132_000, 4);
+    assert!((1..66).contains(&flow_percent), "the flow had {flow_percent}% of the trades");
+}
+
+#[test]
+fn large_deficits_go_to_a_sample_without_the_removal() {
+    assert_eq!(close_large_ring(8, 120_000, 40), 50);
+}
+
+/// The last member must drop over half of its purchases, and the sample has only half.
+#[test]
+fn flow_gets_all_trades_if_its_sample_cannot_remove_the_deficits() {
+    assert_eq!(close_large_ring(32, 20_500, 40), 150);
+}
+
+/// In a ring, each member buys from the next: `base_count` trades, and `step_per_mille` of that more than the one
+/// before it. Returns the flows' candidates, as a rounded percentage of the trades.
+fn close_large_ring(ring_length: u16, base_count: u32, step_per_mille: u32) -> u64 {
     let (mut collector, mut trade_count) = (Collector::default(), 0);
-    for buyer in 0..RING_LENGTH {
-        for _ in 0..BASE_COUNT + BASE_COUNT * u32::from(buyer) / 250 {
+    for buyer in 0..ring_length {
+        for _ in 0..base_count + base_count * u32::from(buyer) * step_per_mille / 1000 {
             let trade = Trade {
                 number: TradeNumber::new(BatchId::FIRST, trade_count),
                 quantity: 1,
                 amount: 1 + u64::from(trade_count % 100),
                 instrument: AssetId(1 + trade_count % 641),
                 buyer: MemberId(buyer),
-                seller: MemberId((buyer + 1) % RING_LENGTH),
+                seller: MemberId((buyer + 1) % ring_length),
             };
             collector.add(EligibleTrade {
                 trade,
@@ -452,24 +467,25 @@ fn batch_of_over_a_million_trades_is_resolved_from_samples_on_any_threads() {
     }
     // One more member has all the cash and no trade, so the deficits alone do not show a gridlock.
     let cover = |member: MemberId, asset| {
-        if asset == AssetId::CASH && member.0 < RING_LENGTH { 100 } else { 1 << 40 }
+        if asset == AssetId::CASH && member.0 < ring_length { 100 } else { 1 << 40 }
     };
-    let is_authorised = [true; RING_LENGTH as usize + 1];
+    let is_authorised = vec![true; usize::from(ring_length) + 1];
     let funding =
         Funding { cover: &cover, is_authorised: &is_authorised, is_readmission_enabled: true };
     let batch = collector.freeze(BatchId::FIRST, is_authorised.len(), Parallelism::CurrentPool);
-    let [close, parallel_close] = [Parallelism::Sequential, Parallelism::CurrentPool]
-        .map(|it| close_batch(&batch, &Backlog::default(), &funding, None, it, &mut |_| ()));
+    let [close, parallel_close] = [Parallelism::Sequential, Parallelism::CurrentPool].map(|it| {
+        close_batch(&batch, &Backlog::default(), &funding, Default::default(), it, &mut |_| ())
+    });
     assert!(close.decision == parallel_close.decision, "the decision depends on the threads");
 
     let work = close.decision.work;
     assert!(!work.is_unfinished);
-    assert!((1..u64::from(trade_count) * 2 / 3).contains(&work.gridlock_trade_count), "{work:?}");
     // Member 0 buys the least, and no other can buy more than that and the ring's cash.
-    let base_value = u128::from(BASE_COUNT) * 101 / 2;
+    let base_value = u128::from(base_count) * 101 / 2;
     assert!(
-        close.counts.settled_value >= u128::from(RING_LENGTH) * base_value,
+        close.counts.settled_value >= u128::from(ring_length) * base_value,
         "{:?}",
         close.counts
     );
+    (200 * work.gridlock_trade_count / u64::from(trade_count)).div_ceil(2)
 }

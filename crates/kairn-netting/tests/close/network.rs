@@ -1,10 +1,16 @@
 //! A ledger that is just large enough to drive the close, and checks each result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use kairn_netting::{
     Cover, Parallelism,
-    close::{Backlog, Blocker, Close, Collector, EligibleTrade, FrozenBatch, Funding, close_batch},
+    close::{
+        Backlog, Blocker, Close, Collector, EligibleTrade, FrozenBatch, Funding, Prepared,
+        SlotCache, close_batch,
+    },
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, Trade, TradeNumber};
 
@@ -48,6 +54,7 @@ pub struct Network {
     /// The pending trades that are in `collector`.
     collecting: BTreeSet<TradeNumber>,
     trade_count: u32,
+    slot_cache: Cell<SlotCache>,
 }
 
 impl Network {
@@ -66,6 +73,7 @@ impl Network {
             pending: BTreeMap::new(),
             collecting: BTreeSet::new(),
             trade_count: 0,
+            slot_cache: Cell::default(),
         }
     }
 
@@ -140,16 +148,19 @@ impl Network {
         let balance = self.accounts.balances.entry((MemberId(member), AssetId(asset))).or_default();
         *balance = balance.saturating_add_signed(change);
         self.backlog.note_cover_change(MemberId(member), AssetId(asset));
+        self.slot_cache.get_mut().note_cover_change(MemberId(member), Some(AssetId(asset)));
     }
 
     pub fn set_cap(&mut self, member: u16, asset: u32, cap: u64) {
         self.accounts.caps.insert((MemberId(member), AssetId(asset)), cap);
         self.backlog.note_cover_change(MemberId(member), AssetId(asset));
+        self.slot_cache.get_mut().note_cover_change(MemberId(member), Some(AssetId(asset)));
     }
 
     pub fn set_authorised(&mut self, member: u16, is_authorised: bool) {
         self.accounts.is_authorised[usize::from(member)] = is_authorised;
         self.backlog.note_member_change(MemberId(member));
+        self.slot_cache.get_mut().note_cover_change(MemberId(member), None);
     }
 
     pub fn freeze(&mut self) {
@@ -160,6 +171,17 @@ impl Network {
         self.batch_id = self.batch_id.next();
     }
 
+    /// Builds the cache that the next [`Self::compute_close`] uses.
+    pub fn cache_slots(&mut self) {
+        let batch = self.frozen.as_ref().unwrap();
+        self.slot_cache.set(SlotCache::new(
+            batch,
+            &self.backlog,
+            &self.accounts,
+            Parallelism::Sequential,
+        ));
+    }
+
     /// Moves the waiting trades that `is_moved` accepts into the frozen batch.
     pub fn move_trades(&mut self, is_moved: impl Fn(&EligibleTrade) -> bool + Sync) {
         self.backlog.move_trades(self.frozen.as_mut().unwrap(), Parallelism::Sequential, is_moved);
@@ -167,6 +189,7 @@ impl Network {
 
     pub fn compute_close(&self, prepared: Option<&Close>, parallelism: Parallelism) -> Close {
         let (batch, funding) = (self.frozen.as_ref().unwrap(), self.accounts.get_funding());
+        let prepared = Prepared { close: prepared, slots: self.slot_cache.take() };
         close_batch(batch, &self.backlog, &funding, prepared, parallelism, &mut |_| ())
     }
 

@@ -116,15 +116,24 @@ fn cold_warm_restored_and_adopting_replicas_agree() {
             traffic.submit_trades(&mut network);
             network.freeze();
             let prepared = network.compute_close(None, parallelism);
+            network.cache_slots();
             traffic.change_network(&mut network);
+            let warm = network.compute_close(Some(&prepared), parallelism);
             let cold = network.compute_close(None, parallelism);
-            assert_equal_closes(&network.compute_close(Some(&prepared), parallelism), &cold);
+            assert_equal_closes(&warm, &cold);
 
             let batch = restore_batch(network.frozen.as_ref().unwrap(), &mut traffic, parallelism);
             let funding = network.accounts.get_funding();
             let [mut restored, mut adopting] =
                 [(); 2].map(|_| restore_backlog(&network.backlog, parallelism));
-            let close = close_batch(&batch, &restored, &funding, None, parallelism, &mut |_| ());
+            let close = close_batch(
+                &batch,
+                &restored,
+                &funding,
+                Default::default(),
+                parallelism,
+                &mut |_| (),
+            );
             assert_equal_closes(&close, &cold);
             restored.apply(&batch, &close, parallelism);
             let decision = decode(&encode(&cold.decision)).unwrap();
@@ -144,8 +153,11 @@ fn cold_warm_restored_and_adopting_replicas_agree() {
             } else if traffic.rng.random_bool(0.2) {
                 // The next comparison shows that a move leaves the indexes that a restore builds.
                 network.freeze();
+                network.cache_slots();
                 network.move_trades(|it| it.trade.number.0 % 3 > 0);
-                network.apply(&network.compute_close(None, parallelism));
+                let warm = network.compute_close(None, parallelism);
+                assert_equal_closes(&warm, &network.compute_close(None, parallelism));
+                network.apply(&warm);
             }
         }
     }
@@ -217,7 +229,14 @@ fn compare_thread_counts(rich_member_count: u16) -> u64 {
                 let batch =
                     restore_batch(network.frozen.as_ref().unwrap(), &mut traffic, parallelism);
                 let mut backlog = restore_backlog(&network.backlog, parallelism);
-                let close = close_batch(&batch, &backlog, &funding, None, parallelism, &mut |_| ());
+                let close = close_batch(
+                    &batch,
+                    &backlog,
+                    &funding,
+                    Default::default(),
+                    parallelism,
+                    &mut |_| (),
+                );
                 assert_equal_closes(&close, &expected);
                 backlog.apply(&batch, &close, parallelism);
                 backlog.snapshot()

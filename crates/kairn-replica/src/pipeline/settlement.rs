@@ -1,6 +1,10 @@
 //! The thread that runs `Settlement`, attests its results and writes history.
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use kairn_coordinator::funding::FundingAnswers;
 use kairn_ledger::{AdmittedEntry, AnswerState, Progress, Settlement, SettlementOutput, Step};
@@ -148,6 +152,7 @@ impl SettlementStage {
             }
             None => {}
         };
+        let was_closed = settlement.get_final_totals().is_some();
         let waiting_submitters = Vec::from_iter(entry.iter_waiting_submitters());
         let publish = |output: SettlementOutput, events: &EventBuffer| {
             self.history.append(index, events)?;
@@ -170,6 +175,9 @@ impl SettlementStage {
             .map_err(|error| ReplicaError::Diverged(error.to_string()))??;
         if let Some(copy) = settlement.copy_due_holders() {
             node.holder_records.request_write(copy);
+        }
+        if was_closed && settlement.get_final_totals().is_none() {
+            node.burst_bytes.store(settlement.estimate_burst_bytes(), Ordering::Relaxed);
         }
         if let Some(admission) = snapshot {
             let settlement =

@@ -250,6 +250,7 @@ impl<'a> Executor<'a> {
         let _guard = self.quiet_lock.map(Mutex::lock);
         let start = Instant::now();
         let call_digests = self.freeze_batch(batch_id)?;
+        while self.ledger.prepare_close() {}
         let authorisations = answers.iter().map(|FundingAnswer { member, sequence, cash_cap }| {
             let command = Command::AuthoriseBatch(BatchAuthorisation {
                 batch_id,
@@ -276,8 +277,7 @@ impl<'a> Executor<'a> {
         self.output.send_batch(batch_id, &counts, timings)
     }
 
-    /// Returns the signed `Settle` entry, and the times that it took. Unlike a replica, the ledger
-    /// has prepared none of that work while it waited for the members.
+    /// Returns the signed `Settle` entry, and the times that it took.
     fn close_funding(&mut self, batch_id: BatchId) -> Result<(Entry, BatchTimings), ReplayError> {
         let (start, mut timings) = (Instant::now(), BatchTimings::default());
         let mut running_step = (None, start);

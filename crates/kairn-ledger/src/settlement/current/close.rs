@@ -169,7 +169,9 @@ impl CurrentSettlement {
         proposal.check_certificate(&chain)?;
         self.chain = chain;
         self.settled_trade_count += counts.settled_count + counts.cancelled_count;
-        events.reserve_bytes(members.iter().map(|it| it.statement.len() + MAX_PROOF_BYTES).sum());
+        let parallelism = self.options.choose_parallelism(counts.settled_count as usize);
+        let byte_count = members.iter().map(|it| it.statement.len() + MAX_PROOF_BYTES).sum();
+        parallelism.touch_pages(events.reserve_bytes(byte_count));
         for (member, result) in iter_member_ids().zip(&members) {
             let (proof, statement) =
                 (tree.build_proof(member.to_index()), result.statement.clone());
@@ -184,7 +186,6 @@ impl CurrentSettlement {
         let progress = Some(Progress::Settled { report, is_snapshot_due });
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);
 
-        let parallelism = self.options.choose_parallelism(counts.settled_count as usize);
         let accounts = self.register.accounts.iter_mut().zip(&members);
         parallelism.join(
             || self.book.remove_final_trades(&cancelled),

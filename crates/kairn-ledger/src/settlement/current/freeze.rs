@@ -11,7 +11,7 @@ use super::{
     CurrentSettlement,
     open_batch::{OpenBatch, OpenCall},
     shard_merge::merge_parts,
-    trade_outcomes::OutcomeParts,
+    trade_outcomes::BatchLists,
 };
 use crate::{
     admitted::AdmittedFreeze,
@@ -21,6 +21,9 @@ use crate::{
         recording::{Notices, notify_members, push_notices},
     },
 };
+
+/// It only sizes a buffer.
+const USUAL_POSITION_BYTES: usize = 6;
 
 impl CurrentSettlement {
     pub(super) fn freeze_batch<T>(
@@ -64,13 +67,17 @@ impl CurrentSettlement {
         let cash_calls = self.book.prepare_calls(parallelism);
         let (trades, positions) =
             (self.book.get_collecting_trades(), || self.book.compute_positions(parallelism));
-        let (positions, listed) = parallelism
-            .join(positions, || OutcomeParts::from_batch(trades, cash_calls.len(), parallelism));
+        let (positions, listed) =
+            parallelism.join(positions, || BatchLists::new(trades, cash_calls.len(), parallelism));
         let inputs = CallInputs { batch_id, close_time_ms, positions, listed };
         let members = iter_member_ids().zip(&cash_calls);
         let get_size = |index| inputs.count_positions(MemberId(index as u16));
         let calls = parallelism
             .map_largest_first(members, get_size, |(member, cash)| inputs.build_call(member, cash));
+        let call_bytes = iter_member_ids().zip(&calls).map(|(member, (call, _))| {
+            call.retried.count_bytes() + USUAL_POSITION_BYTES * inputs.count_positions(member)
+        });
+        parallelism.touch_pages(events.reserve_bytes(call_bytes.sum()));
         let mut open_calls = Vec::with_capacity(calls.len());
         for (member, ((mut call, digest), cash)) in
             iter_member_ids().zip(calls.into_iter().zip(cash_calls))
@@ -137,7 +144,7 @@ struct CallInputs {
     close_time_ms: u64,
     /// By shard.
     positions: Vec<ByMember<Position>>,
-    listed: OutcomeParts,
+    listed: BatchLists,
 }
 
 impl CallInputs {
@@ -152,12 +159,10 @@ impl CallInputs {
         cash: &CashCall,
     ) -> (FundingCall<EncodedPositions>, Digest) {
         let Self { batch_id, close_time_ms, .. } = *self;
-        let (mut lists, end) =
-            (<[TradeNumberSet; 2]>::default(), TradeNumber::new(batch_id.next(), 0));
-        self.listed.iter_outcomes(member).for_each(|outcome| {
-            lists[usize::from(outcome.get_reason().is_some())].push(outcome.get_number(end))
-        });
-        let [earlier, omitted] = lists;
+        let (earlier, end) =
+            (self.listed.collect_joined(member), TradeNumber::new(batch_id.next(), 0));
+        let omitted = self.listed.omitted.iter_outcomes(member);
+        let omitted = TradeNumberSet::from_iter(omitted.map(|outcome| outcome.get_number(end)));
         let cash_position = Position { asset: AssetId::CASH, net: cash.position };
         let cash_position = (cash_position.net != 0).then_some(cash_position);
         let mut parts = vec![cash_position.as_slice()];

@@ -216,6 +216,10 @@ impl CurrentSettlement {
         self.book.count_joined_trades()
     }
 
+    pub fn estimate_burst_bytes(&self) -> usize {
+        self.book.estimate_burst_bytes()
+    }
+
     pub fn find_awaited_date(&self) -> Option<TradeDate> {
         self.book.find_awaited_date()
     }

@@ -1,13 +1,12 @@
 //! Does work of `CloseFunding` while members answer the funding call. It is a cache, and changes no result.
 //!
 //! If no trade waits and the balances suffice for the whole batch, that is the close and the statements.
-//! Otherwise the result depends on each cap and deposit up to `CloseFunding`, so only the sellers' balances
-//! are read ahead. `journal/close.md` has the measurements.
+//! Otherwise the result depends on each cap and deposit up to `CloseFunding`, so only the positions' slots
+//! are built ahead, with the sellers' balances. `journal/close.md` has the measurements.
 
 use std::sync::Arc;
 
 use kairn_netting::{Cover, Parallelism, close::Close};
-use kairn_protocol::{AssetId, MemberId};
 
 use super::{
     CurrentSettlement,
@@ -16,7 +15,7 @@ use super::{
 };
 use crate::{
     member_table::{iter_member_ids, map_members},
-    settlement::cover::{BatchCaps, BatchCover},
+    settlement::cover::{BalanceCover, BatchCaps, BatchCover},
 };
 
 impl CurrentSettlement {
@@ -27,14 +26,11 @@ impl CurrentSettlement {
         let ((trades, frozen), accounts) = (self.book.get_funding_batch(), &self.register.accounts);
         match &mut self.preparation {
             Preparation::NotStarted => {
-                let get_balance = |member: MemberId, asset: AssetId| {
-                    accounts[member.to_index()].balances.get(asset)
-                };
-                self.preparation = match self.book.compute_covered_close(&get_balance, parallelism)
-                {
+                let cover = BalanceCover(accounts);
+                self.preparation = match self.book.compute_covered_close(&cover, parallelism) {
                     Some(close) => Preparation::Covered(Box::new(close), Vec::new()),
                     None => {
-                        self.book.cache_covers(&get_balance, parallelism);
+                        self.book.cache_slots(&cover, parallelism);
                         Preparation::Uncovered
                     }
                 };

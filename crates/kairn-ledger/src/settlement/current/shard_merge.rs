@@ -1,7 +1,7 @@
 //! Joins the shards' parts of one member's call or statement.
 
 use kairn_netting::close::SHARD_COUNT;
-use kairn_protocol::{AssetId, prefetch_line};
+use kairn_protocol::{AssetId, prefetch_start};
 
 /// Below one item for this many books, a comparison sort is faster than counting.
 const MAX_BOOKS_PER_ITEM: usize = 16;
@@ -13,7 +13,7 @@ const MAX_BOOKS_PER_ITEM: usize = 16;
 /// stable counting sort by book suffices.
 pub(super) fn merge_parts<T: Copy>(parts: &[&[T]], get_asset: impl Fn(&T) -> AssetId) -> Vec<T> {
     // Each part is in another allocation, which another thread may have written.
-    parts.iter().for_each(|part| prefetch_line(part, 0));
+    parts.iter().for_each(|part| prefetch_start(part));
     let get_book = |item: &T| get_asset(item).to_index() / SHARD_COUNT;
     let mut items = parts.concat();
     let last_book = parts.iter().filter_map(|part| part.last()).map(get_book).max().unwrap_or(0);

@@ -15,7 +15,7 @@ use super::{
     member::Member,
     open_batch::OpenBatch,
     shard_merge::merge_parts,
-    trade_outcomes::{OutcomeParts, TradeOutcome, merge_outcomes},
+    trade_outcomes::{BatchLists, OutcomeParts, TradeOutcome, merge_outcomes},
 };
 use crate::{
     book_change::SubmittedTrade,
@@ -40,8 +40,16 @@ pub(super) struct MemberResult {
 /// The trades that one member's statement names.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct ListedTrades {
-    outcomes: Vec<TradeOutcome>,
+    joined: TradeNumberSet,
+    omitted: Vec<TradeOutcome>,
     cancelled: TradeNumberSet,
+}
+
+impl ListedTrades {
+    fn new(lists: &BatchLists, member: MemberId, cancelled: TradeNumberSet) -> Self {
+        let omitted = lists.omitted.collect_outcomes(member);
+        Self { joined: lists.collect_joined(member), omitted, cancelled }
+    }
 }
 
 /// A member's result of a prepared close, if its batch authorisation covers all its debits.
@@ -81,13 +89,13 @@ impl StatementInputs<'_> {
         prepared: Vec<PreparedStatement>,
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
-        let (changes, (parts, cancelled)) =
+        let (changes, (lists, cancelled)) =
             parallelism.join(|| self.group_changes(parallelism), || self.list_trades(parallelism));
         let is_checked = !prepared.is_empty();
         let prepared = prepared.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
         let inputs = cancelled.into_iter().zip(prepared);
         let results = self.map_members(parallelism, inputs, |member, (cancelled, prepared)| {
-            let listed = ListedTrades { outcomes: parts.collect_outcomes(member), cancelled };
+            let listed = ListedTrades::new(&lists, member, cancelled);
             let valid =
                 prepared.filter(|it| it.listed == listed && it.is_funded(member, self.cover));
             let compute_draws = |nets: &_| compute_standing_draws(self.cover, member, nets);
@@ -105,10 +113,10 @@ impl StatementInputs<'_> {
 
     /// The close must have no trade change. Returns `None` if a debit exceeds its balance.
     pub fn prepare_statements(&self, parallelism: Parallelism) -> Option<Vec<PreparedStatement>> {
-        let ((parts, cancelled), changes) =
+        let ((lists, cancelled), changes) =
             (self.list_trades(parallelism), OutcomeParts::default());
         let statements = self.map_members(parallelism, cancelled, |member, cancelled| {
-            let listed = ListedTrades { outcomes: parts.collect_outcomes(member), cancelled };
+            let listed = ListedTrades::new(&lists, member, cancelled);
             let result =
                 self.build_result(member, (listed.clone(), &changes), |_| Vec::new(), parallelism)?;
             let movements_digest = self.cover.accounts[member.to_index()].movements_digest;
@@ -151,14 +159,14 @@ impl StatementInputs<'_> {
     }
 
     /// Returns the trades that the statements name whatever the close decides, and the cancelled ones by member.
-    fn list_trades(&self, parallelism: Parallelism) -> (OutcomeParts, Vec<TradeNumberSet>) {
+    fn list_trades(&self, parallelism: Parallelism) -> (BatchLists, Vec<TradeNumberSet>) {
         let mut cancelled = vec![TradeNumberSet::default(); self.batch.calls.len()];
         for SubmittedTrade { trade, .. } in self.cancelled {
             [trade.buyer, trade.seller]
                 .iter()
                 .for_each(|party| cancelled[party.to_index()].push(trade.number));
         }
-        (OutcomeParts::from_batch(self.trades, cancelled.len(), parallelism), cancelled)
+        (BatchLists::new(self.trades, cancelled.len(), parallelism), cancelled)
     }
 
     fn build_result(
@@ -168,7 +176,7 @@ impl StatementInputs<'_> {
         compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
         parallelism: Parallelism,
     ) -> Option<MemberResult> {
-        let (ListedTrades { outcomes, cancelled }, index) = (listed, member.to_index());
+        let (ListedTrades { joined, omitted, cancelled }, index) = (listed, member.to_index());
         let mut parts = vec![self.close.cash_transfers.get(member)];
         parts.extend(self.close.shards.iter().map(|shard| shard.transfers.get(member)));
         let transfers = merge_parts(&parts, |transfer| transfer.asset);
@@ -177,21 +185,29 @@ impl StatementInputs<'_> {
 
         let (mut summary, mut retried) = (self.members[index].summary, TradeNumberSet::default());
         let mut rolled = RollReason::ALL.map(|reason| (reason, TradeNumberSet::default()));
-        let (end, mut previous_number) = (self.get_end(), None);
-        for outcome in merge_outcomes(&outcomes, &changes) {
+        let (end, mut joined) = (self.get_end(), joined.iter().peekable());
+        let is_own = |it: &TradeOutcome| it.get_number(end).batch_id() == self.batch.batch_id;
+        let (own_changes, earlier_changes) = changes.split_at(changes.partition_point(is_own));
+        for outcome in earlier_changes.iter().rev() {
             let (number, reason) = (outcome.get_number(end), outcome.get_reason());
-            // An earlier trade that joined this batch and rolls is listed twice, first with its reason.
-            if previous_number.replace(number) == Some(number) {
-                continue;
+            while let Some(settled) = joined.next_if(|it| *it <= number).filter(|it| *it < number) {
+                retried.push(settled);
+                summary.add_trade(settled, -1);
             }
-            let is_earlier = number.batch_id() < self.batch.batch_id;
-            if is_earlier {
-                retried.push(number);
+            retried.push(number);
+            match reason {
+                Some(reason) => rolled[reason as usize].1.push(number),
+                None => summary.add_trade(number, -1),
             }
-            if let Some(reason) = reason {
-                rolled[reason as usize].1.push(number);
-            }
-            summary.add_trade(number, i64::from(reason.is_some()) - i64::from(is_earlier));
+        }
+        for settled in joined {
+            retried.push(settled);
+            summary.add_trade(settled, -1);
+        }
+        for outcome in merge_outcomes(&omitted, own_changes) {
+            let reason = outcome.get_reason().expect("a new trade is listed only if it rolls");
+            rolled[reason as usize].1.push(outcome.get_number(end));
+            summary.add_trade(outcome.get_number(end), 1);
         }
         cancelled.iter().for_each(|number| summary.add_trade(number, -1));
 

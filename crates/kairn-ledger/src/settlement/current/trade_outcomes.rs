@@ -2,8 +2,9 @@
 
 use std::hint::select_unpredictable;
 
+use itertools::{Either, Itertools};
 use kairn_netting::{Parallelism, close::ByMember};
-use kairn_protocol::{MemberId, RollReason, TradeNumber, prefetch_line};
+use kairn_protocol::{MemberId, RollReason, TradeNumber, TradeNumberSet, prefetch_line};
 
 use super::book::BatchTrades;
 
@@ -41,22 +42,47 @@ impl TradeOutcome {
 #[derive(Debug, Default)]
 pub(super) struct OutcomeParts(pub Vec<ByMember<TradeOutcome>>);
 
-impl OutcomeParts {
-    /// Groups the earlier trades that are in the batch, which have no reason, and the trades that it accepted
-    /// and omits. Each member's are in ascending order of number.
-    pub fn from_batch(trades: &BatchTrades, member_count: usize, parallelism: Parallelism) -> Self {
+/// The trades that a batch's calls and statements name, whatever its close decides.
+pub(super) struct BatchLists {
+    /// By range of numbers, and then by member: the earlier trades that are in the batch. An opening has
+    /// tens of millions, so they are encoded at once.
+    joined: Vec<Vec<TradeNumberSet>>,
+    /// The trades that the batch accepted and omits. Each member's are in ascending order of number.
+    pub omitted: OutcomeParts,
+}
+
+impl BatchLists {
+    pub fn new(trades: &BatchTrades, member_count: usize, parallelism: Parallelism) -> Self {
         let end = TradeNumber::new(trades.batch_id.next(), 0);
-        Self(parallelism.map(trades.split_numbers(), |numbers| {
+        let parts = parallelism.map(trades.split_numbers(), |numbers| {
+            if numbers.start.batch_id() < trades.batch_id {
+                let mut joined = vec![TradeNumberSet::default(); member_count];
+                trades.visit_listed(numbers, |number, trade, _| {
+                    joined[trade.buyer.to_index()].push(number);
+                    joined[trade.seller.to_index()].push(number);
+                });
+                return Either::Left(joined);
+            }
             let mut sides = Vec::new();
             trades.visit_listed(numbers, |number, trade, cause| {
                 let reasons = cause.map_or([None; 2], |cause| cause.to_roll_reasons().map(Some));
                 let [bought, sold] = reasons.map(|reason| TradeOutcome::new(end, number, reason));
                 sides.extend([(trade.buyer, bought), (trade.seller, sold)]);
             });
-            ByMember::new(member_count, sides.iter().copied())
-        }))
+            Either::Right(ByMember::new(member_count, sides.iter().copied()))
+        });
+        let (joined, omitted) = parts.into_iter().partition_map(|part| part);
+        Self { joined, omitted: OutcomeParts(omitted) }
     }
 
+    pub fn collect_joined(&self, member: MemberId) -> TradeNumberSet {
+        let mut numbers = TradeNumberSet::default();
+        self.joined.iter().for_each(|part| numbers.append(&part[member.to_index()]));
+        numbers
+    }
+}
+
+impl OutcomeParts {
     /// Like [`Self::collect_outcomes`], without a copy.
     pub fn iter_outcomes(&self, member: MemberId) -> impl Iterator<Item = TradeOutcome> {
         self.0.iter().for_each(|part| prefetch_line(part.get(member), 0));
@@ -70,7 +96,7 @@ impl OutcomeParts {
     }
 }
 
-/// Returns both lists in ascending order of number, and a trade's outcome with a reason first. `listed` is in
+/// Returns both lists in ascending order of number. `listed` is in
 /// that order, and `changes` in the opposite one.
 pub(super) fn merge_outcomes(
     listed: &[TradeOutcome],

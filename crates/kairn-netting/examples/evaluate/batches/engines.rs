@@ -128,11 +128,18 @@ impl Engine for Rules6 {
             is_readmission_enabled: true,
         };
         let prepared = self.withdrawn_count.map(|count| {
-            let prepared =
-                close::close_batch(&batch, &self.backlog, &funding, None, PARALLELISM, &mut |_| ());
+            let prepared = close::close_batch(
+                &batch,
+                &self.backlog,
+                &funding,
+                Default::default(),
+                PARALLELISM,
+                &mut |_| (),
+            );
             trades.iter().take(count).for_each(|trade| _ = batch.withdraw(trade));
             prepared
         });
+        let slots = close::SlotCache::new(&batch, &self.backlog, accounts, PARALLELISM);
         stopwatch.end_step("prepare");
         self.backlog.move_recovered_trades(&mut batch, &funding, PARALLELISM);
         stopwatch.end_step("move");
@@ -141,7 +148,7 @@ impl Engine for Rules6 {
             &batch,
             &self.backlog,
             &funding,
-            prepared.as_ref(),
+            close::Prepared { close: prepared.as_ref(), slots },
             PARALLELISM,
             end_step,
         );

@@ -61,6 +61,16 @@ impl Backlog {
         }
     }
 
+    /// Returns about the number of trades that would move if every outage ended.
+    pub fn count_outage_trades(&self) -> usize {
+        let counts =
+            iter_members(self.members.len()).zip(&self.members).filter_map(|(id, member)| {
+                Some(self.count_member_trades(id).saturating_sub(member.outage?.earlier_count)
+                    as usize)
+            });
+        counts.filter(|count| *count >= MIN_MOVED_TRADES).sum::<usize>().min(self.count_trades())
+    }
+
     /// Like [`Self::move_recovered_trades`], for the trades that `is_moved` accepts.
     pub fn move_trades(
         &mut self,

@@ -109,6 +109,8 @@ pub(in crate::close) struct BacklogShard {
     pub notes: BTreeMap<SlotKey, Note>,
     /// A cache: the legs of the positions with many waiting trades that exclusion has read.
     pub legs: HashMap<SlotKey, Legs>,
+    /// It rises with each change of a trade, and is no part of the state.
+    pub change_count: u64,
 }
 
 fn get_sale_entry(index: u32, record: &Record, blocker: Blocker) -> Entry {
@@ -180,6 +182,7 @@ impl BacklogShard {
 
     /// Adds the stored trade at `index` to its book.
     pub(super) fn enqueue_trade(&mut self, index: u32) {
+        self.change_count += 1;
         let record = *self.store.get_record(index);
         if record.quantity == 0 {
             return;
@@ -210,6 +213,7 @@ impl BacklogShard {
     /// Gives the trade at `index` another blocker, or removes it. The caller must then call
     /// [`Self::update_seller`] for its seller's position.
     pub(super) fn change_trade(&mut self, index: u32, blocker: Option<Blocker>) {
+        self.change_count += 1;
         let record = *self.store.get_record(index);
         if let Some(blocker) = blocker {
             self.store.blockers[index as usize] = Some(blocker);
@@ -237,7 +241,8 @@ impl BacklogShard {
         if records.is_empty() {
             return (records, blockers);
         }
-        let Self { store, books, notes, legs } = self;
+        self.change_count += 1;
+        let Self { store, books, notes, legs, .. } = self;
         legs.clear();
         for book in books.iter_mut().filter(|book| !book.sellers.is_empty()) {
             let is_stored = |entry: &Entry| store.get_blocker(entry.index).is_some();

@@ -23,7 +23,6 @@ use crate::{
         record::{Record, get_instrument},
     },
     cover::get_capped_cover,
-    prefetch::PREFETCH_COUNT,
 };
 
 /// A receipt may fail, so a position selects at most this many waiting debits beyond its cover, plus
@@ -112,7 +111,7 @@ impl Context<'_> {
             queue.find_next(&mut cursor, limit)
         } {
             scan.visits += 1;
-            if let Some(later) = queue.peek_entry(&cursor, PREFETCH_DISTANCE) {
+            if let Some(later) = queue.peek_entry(&cursor, 2 * PREFETCH_DISTANCE) {
                 self.backlog.shards[usize::from(later.tag)].prefetch_trade(later.index);
             }
             let (record, shard) = (self.backlog.get_cash_record(&entry), usize::from(entry.tag));
@@ -161,8 +160,12 @@ impl Context<'_> {
         let mut scans: Vec<_> = self.roles.iter().map(|_| CashScan::default()).collect();
         let (mut visits, mut visit_limit) = (0, None);
         for _ in 0..MAX_CASH_ROUNDS {
-            let results = parallelism
-                .map(&pending, |it| self.scan_cash_queue(*it, capacities[it.to_index()]));
+            let get_size = |index: usize| {
+                self.backlog.members[pending[index].to_index()].cash_queue.count_entries()
+            };
+            let results = parallelism.map_largest_first(&pending, get_size, |member| {
+                self.scan_cash_queue(*member, capacities[member.to_index()])
+            });
             for (member, scan) in pending.iter().zip(results) {
                 let old_scan = std::mem::replace(&mut scans[member.to_index()], scan);
                 let scan = &scans[member.to_index()];
@@ -227,18 +230,7 @@ impl Solver<'_, '_> {
             self.queue_slot(SlotId { shard, index });
         }
         let changed_slots = self.queue_noted_slots();
-        // The trades of one batch are stored in order of instrument, as the slots are.
-        let mut cash_activations = cash_activations.to_vec();
-        cash_activations.sort_unstable_by_key(|(store_index, _)| *store_index);
-        for block in cash_activations.chunks(PREFETCH_COUNT) {
-            block.iter().for_each(|it| waiting.prefetch_trade(it.0));
-            block.iter().for_each(|it| {
-                waiting.prefetch_sellers(waiting.store.get_record(it.0).book() as u16)
-            });
-            for &(store_index, activation) in block {
-                self.activate_trade(QueuedTrade { shard, store_index }, activation, &mut overdue);
-            }
-        }
+        self.activate_purchases(cash_activations, &mut overdue);
         for slot in &self.dirty_slots {
             waiting.prefetch_sales(self.shards[0].get_key(slot.index).book);
         }
@@ -274,6 +266,31 @@ impl Solver<'_, '_> {
             }
         }
         overdue
+    }
+
+    /// Loads the trades in order of instrument, so that slots, books and covers are read in sequence.
+    fn activate_purchases(&mut self, activations: &[(u32, Activation)], overdue: &mut Vec<ItemId>) {
+        let (shard, waiting) = (self.get_only_shard(), self.shards[0].waiting);
+        // From the highest bits: the book, the index in the store and the activation.
+        let keys = activations.iter().map(|&(store_index, activation)| {
+            let book = waiting.store.get_record(store_index).book() as u64;
+            (book << 40) | (u64::from(store_index) << 8) | activation as u64
+        });
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable();
+        for (index, key) in keys.iter().enumerate() {
+            if let Some(later) = keys.get(index + PREFETCH_DISTANCE) {
+                let record = waiting.store.get_record((later >> 8) as u32);
+                waiting.prefetch_sellers(record.book() as u16);
+                for party in [record.seller(), record.buyer()] {
+                    self.shards[0].prefetch_position(SlotKey::new(record.book(), party));
+                }
+            }
+            let activation = [Activation::Select, Activation::SelectOverdue, Activation::Reblock]
+                [usize::from(*key as u8)];
+            let trade = QueuedTrade { shard, store_index: (key >> 8) as u32 };
+            self.activate_trade(trade, activation, overdue);
+        }
     }
 
     fn queue_slot(&mut self, slot: SlotId) {

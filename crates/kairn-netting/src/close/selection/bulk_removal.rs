@@ -65,18 +65,8 @@ pub(super) fn drop_harmless_purchases(
         let parts = candidates
             .iter()
             .map(|(candidates, starts)| &candidates[starts[index]..starts[index + 1]]);
-        let mut candidates = parts.collect::<Vec<_>>().concat();
-        candidates.sort_unstable_by_key(|it| {
-            (u128::from(it.score) << 64) | (u128::from(it.id.shard) << 32) | u128::from(it.id.index)
-        });
-        let mut deficit = -slacks[member.to_index()];
         let min_deficit = REMAINING_MEAN_AMOUNTS * i128::from(context.mean_amount);
-        candidates.retain(|it| {
-            let is_planned = deficit > min_deficit && i128::from(it.amount) <= deficit;
-            deficit -= if is_planned { it.amount.into() } else { 0 };
-            is_planned && it.is_harmless
-        });
-        candidates
+        plan_drops(&parts.collect::<Vec<_>>().concat(), -slacks[member.to_index()], min_deficit)
     });
     let mut by_shard = vec![Vec::new(); solvers.len()];
     // An ample seller stays covered, whatever the short members drop.
@@ -107,6 +97,29 @@ pub(super) fn drop_harmless_purchases(
     });
 }
 
+/// Takes `candidates` by ascending score, as far as each is within the rest of `deficit`, until that is at most
+/// `min_deficit`. Returns the harmless ones among them.
+fn plan_drops(candidates: &[Candidate], mut deficit: i128, min_deficit: i128) -> Vec<Candidate> {
+    // Integers sort several times as fast as candidates. Only scores far above any usual one saturate.
+    let index_bits = usize::BITS - candidates.len().leading_zeros();
+    let keys = candidates.iter().zip(0..).map(|(candidate, index): (_, u64)| {
+        (candidate.score.min(u64::MAX >> index_bits) << index_bits) | index
+    });
+    let mut keys = Vec::from_iter(keys);
+    keys.sort_unstable();
+    let mut plan = Vec::new();
+    for candidate in keys.iter().map(|key| &candidates[(key % (1 << index_bits)) as usize]) {
+        if deficit <= min_deficit {
+            break;
+        }
+        if i128::from(candidate.amount) <= deficit {
+            deficit -= i128::from(candidate.amount);
+            plan.extend(candidate.is_harmless.then_some(*candidate));
+        }
+    }
+    plan
+}
+
 impl Solver<'_, '_> {
     /// On a single shard: returns the droppable purchases of `buyers`, and the start of each buyer's.
     fn list_candidates(
@@ -116,13 +129,19 @@ impl Solver<'_, '_> {
     ) -> (Vec<Candidate>, Vec<usize>) {
         self.shards[0].group_loaded_purchases();
         let shard = &self.shards[0];
-        let (mut ids, mut starts) = (Vec::new(), vec![0]);
-        for buyer in buyers {
-            let indexes = shard.iter_purchases(*buyer);
-            let indexes = indexes.filter(|it| shard.states[*it as usize] == State::Selected);
-            ids.extend(indexes.map(|index| ItemId { shard: shard.index as u32, index }));
-            starts.push(ids.len());
+        let purchases = Vec::from_iter(buyers.iter().map(|buyer| shard.get_purchases(*buyer)));
+        let max_count: usize = purchases.iter().flatten().map(|indexes| indexes.len()).sum();
+        let (mut ids, mut starts, mut count) = (vec![ItemId::default(); max_count], vec![0], 0);
+        for parts in purchases {
+            for indexes in parts {
+                for &index in indexes {
+                    ids[count] = ItemId { shard: shard.index as u32, index };
+                    count += usize::from(shard.states[index as usize] == State::Selected);
+                }
+            }
+            starts.push(count);
         }
+        ids.truncate(count);
         let (mut candidates, mut start) = (Vec::with_capacity(ids.len()), 0);
         for end in &mut starts[1..] {
             for index in std::mem::replace(&mut start, *end)..*end {

@@ -10,7 +10,11 @@ use super::{
     slots::{BlockedItem, ItemId, SlotId, SlotLists},
     solver::{Solver, convert_to_limit, get_blocker, get_credit_slots},
 };
-use crate::close::{Blocker, backlog::UNBLOCKED, frozen::Item};
+use crate::close::{
+    Blocker,
+    backlog::{UNBLOCKED, get_size_class},
+    frozen::Item,
+};
 
 /// Completion may read this many trades per item, plus `BASE_VISIT_LIMIT` per shard. Only trades that
 /// change blockers many times in one close come near that.
@@ -53,7 +57,7 @@ impl Solver<'_, '_> {
             for slot in std::mem::take(&mut self.contested_slots) {
                 let mut result = OrderResult::Contested;
                 while has_budget(self) {
-                    result = self.order_deliveries(slot, &mut has_budget);
+                    result = self.order_deliveries(slot, true, &mut has_budget);
                     if result != OrderResult::Swapped {
                         break;
                     }
@@ -66,6 +70,29 @@ impl Solver<'_, '_> {
             }
             self.is_unfinished = !has_budget(self);
             has_swapped = (has_swapped || !self.dirty_slots.is_empty()) && !self.is_unfinished;
+        }
+    }
+
+    /// On a single shard: keeps only those of the dirty and the contested slots that completion might change
+    /// with ample cash. The others need no attention until their slack rises again.
+    pub fn retain_changeable_slots(&mut self) {
+        for slot in std::mem::take(&mut self.dirty_slots) {
+            let limit = convert_to_limit(self.get_slack(slot));
+            let SlotLists { blocked, sorted, .. } = self.get_lists(slot);
+            let may_select = self.get_slot(slot).min_class <= get_size_class(limit)
+                || blocked.iter().chain(sorted).any(|item| item.debit.0 <= limit);
+            self.visits += 1 + ((blocked.len() + sorted.len()) / DEBITS_PER_VISIT) as u64;
+            self.get_slot_mut(slot).is_dirty = may_select;
+            self.dirty_slots.extend(may_select.then_some(slot));
+        }
+        let visit_limit =
+            self.visits + BASE_VISIT_LIMIT + VISIT_LIMIT_PER_ITEM * self.count_items();
+        let mut has_budget = |solver: &Self| solver.visits < visit_limit;
+        for slot in std::mem::take(&mut self.contested_slots) {
+            let is_contested = self.get_slot(slot).is_dirty
+                || self.order_deliveries(slot, false, &mut has_budget) != OrderResult::Ordered;
+            self.get_slot_mut(slot).is_contested = is_contested;
+            self.contested_slots.extend(is_contested.then_some(slot));
         }
     }
 
@@ -143,10 +170,11 @@ impl Solver<'_, '_> {
         seller_cash >= item.amount.into() && buyer_securities >= item.quantity.into()
     }
 
-    /// Selects the oldest blocked delivery of `slot` that can take the place of newer ones.
+    /// Selects the oldest blocked delivery of `slot` that can take the place of newer ones, if `may_swap`.
     fn order_deliveries(
         &mut self,
         slot: SlotId,
+        may_swap: bool,
         has_budget: &mut impl FnMut(&Self) -> bool,
     ) -> OrderResult {
         let blocked = State::Blocked(Blocker::Securities);
@@ -210,6 +238,9 @@ impl Solver<'_, '_> {
             self.visits += 1;
             if newer_count > 0 && slacks[newer_count] >= item.quantity.into() {
                 result = OrderResult::Contested;
+                if !may_swap {
+                    break;
+                }
                 if free_slacks[newer_count] >= item.quantity.into()
                     && self.is_debit_covered(id, &item, Blocker::Cash)
                     && self.swap_delivery(slot, id, &selected[..newer_count])

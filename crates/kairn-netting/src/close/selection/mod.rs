@@ -18,8 +18,8 @@ mod activation;
 mod bulk_removal;
 mod completion;
 mod context;
-
 mod gridlock;
+mod initial_slots;
 mod overdue;
 mod removal;
 mod set_search;
@@ -31,6 +31,9 @@ use std::collections::VecDeque;
 
 use activation::Activation;
 pub(super) use context::Context;
+use gridlock::FlowScope;
+pub(super) use initial_slots::InitialSlots;
+pub use initial_slots::SlotCache;
 use kairn_protocol::{MemberId, prefetch_line};
 use overdue::Reservations;
 pub(super) use shard_state::ShardState;
@@ -93,12 +96,14 @@ pub(super) fn select_trades(
         bulk_removal::drop_harmless_purchases(&mut solvers, &old_slacks, parallelism);
     }
     let slacks = sum_cash_slacks(context, &solvers);
-    let has_cash_shortfall = !is_gridlock && slacks.iter().any(|slack| *slack < 0);
+    let flow_scope =
+        if is_gridlock { Some(FlowScope::All) } else { context.choose_early_sample(&slacks) };
+    let has_cash_shortfall = flow_scope.is_none() && slacks.iter().any(|slack| *slack < 0);
     let results = context
         .batch
         .map_shards(parallelism, solvers, |solver| solver.into_result(has_cash_shortfall));
     let mut solver = join_shards(context, shards, slacks, &results);
-    let is_covered = !is_gridlock && solver.remove_shortfalls();
+    let is_covered = flow_scope.is_none() && solver.remove_shortfalls();
     let sweep_cursor = solver.load_sweep();
     if is_covered {
         solver.complete_selection();
@@ -108,12 +113,15 @@ pub(super) fn select_trades(
     on_step(Step::Cash);
 
     let mut work = Work::default();
-    let sample_step = (is_covered && solver.is_shortage_widespread())
-        .then(|| solver.choose_sample_step(&old_slacks, parallelism))
-        .flatten();
-    if !is_covered || sample_step.is_some() {
-        (work.gridlock_trade_count, work.gridlock_operations) =
-            solver.solve_flow(sample_step, parallelism);
+    let flow_scope = match is_covered {
+        true => solver.choose_later_flow(&old_slacks, parallelism),
+        false => Some(flow_scope.unwrap_or(FlowScope::All)),
+    };
+    if let Some(scope) = flow_scope {
+        solver.solve_flow(&scope, &mut work, parallelism);
+        if solver.cash.slots.iter().any(|slot| slot.slack < 0) {
+            solver.solve_flow(&FlowScope::All, &mut work, parallelism);
+        }
         solver.complete_selection();
     }
     on_step(Step::Gridlock);
@@ -173,14 +181,9 @@ impl Solver<'_, '_> {
         }
         let mut blocked_items = std::mem::take(&mut self.blocked_items);
         blocked_items.retain(|id| matches!(self.get_state(*id), State::Blocked(_)));
-        let cash_blocked =
-            blocked_items.iter().filter(|id| self.get_state(**id) == State::Blocked(Blocker::Cash));
-        let cash_blocked = cash_blocked.map(|&id| {
-            let item = self.get_item(id);
-            (item.buyer, BlockedItem::new(id, item.age, item.amount))
-        });
-        let cash_blocked = cash_blocked.collect();
-        let Self { dirty_slots, contested_slots, visits, .. } = self;
+        self.blocked_items = blocked_items;
+        let cash_blocked = self.list_cash_blocked();
+        let Self { blocked_items, dirty_slots, contested_slots, visits, .. } = self;
         ShardResult { cash_blocked, blocked_items, dirty_slots, contested_slots, visits }
     }
 }
@@ -230,9 +233,7 @@ fn join_shards<'s, 'a>(
             solver.get_lists_mut(seller).receipts.push(id);
             solver.blocked_items.push(id);
         }
-        for &(buyer, item) in &result.cash_blocked {
-            solver.get_lists_mut(get_cash_slot(buyer)).blocked.push(item);
-        }
+        solver.add_cash_blocked(&result.cash_blocked);
         solver.dirty_slots.extend(&result.dirty_slots);
         solver.contested_slots.extend(&result.contested_slots);
     }

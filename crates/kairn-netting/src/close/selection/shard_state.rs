@@ -14,7 +14,7 @@ use crate::{
         Backlog, Blocker, FrozenBatch, InvalidDecision, Net,
         backlog::{BacklogShard, UNBLOCKED},
         decision::ShardDecision,
-        frozen::{FrozenShard, Item, SlotKey, UNKNOWN_COVER},
+        frozen::{FrozenShard, Item, SlotKey},
         record::get_instrument,
         result::check_net,
     },
@@ -66,72 +66,16 @@ pub(in crate::close) struct ShardState<'a> {
     pub unfinished: Vec<u32>,
 }
 
-/// A member's index, with the instrument and the slot of its position.
-type SlotAtRisk = (usize, (AssetId, u32));
-
 impl<'a> ShardState<'a> {
-    /// Selects all new trades that were not withdrawn. Also returns the frozen positions whose new and
-    /// waiting sales exceed their cover.
+    /// Selects all new trades that were not withdrawn. `slots` are those of [`super::InitialSlots`].
     pub fn new(
         index: usize,
         batch: &'a FrozenBatch,
         backlog: &'a Backlog,
         cover: &'a dyn Cover,
-    ) -> (Self, Vec<SlotAtRisk>) {
+        slots: Vec<Slot>,
+    ) -> Self {
         let (frozen, waiting) = (&batch.shards[index], &backlog.shards[index]);
-        // Loaded trades add slots, which would otherwise copy them all.
-        let spare_count = waiting.store.count_trades().min(frozen.items.len() / 2);
-        let mut slots = Vec::with_capacity(frozen.nets.len() + spare_count);
-        slots.extend(frozen.nets.iter().map(|net| Slot::new(0, *net, UNBLOCKED)));
-        let mut gross_sales = frozen.gross_sales.clone();
-        for book in 0..frozen.count_books() {
-            let mut sellers = waiting.get_book(book as u16).map_or(&[][..], |book| &book.sellers);
-            let book_slots = frozen.get_slots(book);
-            let is_sparse = sellers.len() > 8 * book_slots.len();
-            for slot in book_slots {
-                let member = frozen.keys[slot].member;
-                sellers = &sellers[match is_sparse {
-                    true => sellers.partition_point(|seller| seller.member < member),
-                    false => sellers.iter().take_while(|seller| seller.member < member).count(),
-                }..];
-                let Some(seller) = sellers.first() else { break };
-                if seller.member == member {
-                    slots[slot].min_class = seller.min_class;
-                    let quantity = seller.get_quantity().try_into().unwrap_or(u64::MAX);
-                    gross_sales[slot] = gross_sales[slot].saturating_add(quantity);
-                }
-            }
-        }
-        // Listing the sellers first leaves no unpredictable branch between the reads of the cover, so
-        // that their cache misses overlap.
-        let (mut seller_slots, mut seller_count) = (vec![0u32; slots.len()], 0);
-        for (slot, quantity) in (0..).zip(&gross_sales) {
-            seller_slots[seller_count] = slot;
-            seller_count += usize::from(*quantity > 0);
-        }
-        let seller_slots = seller_slots[..seller_count].iter().map(|slot| *slot as usize);
-        let get_position = |slot: usize| {
-            (frozen.keys[slot].member, get_instrument(index, frozen.keys[slot].book.into()))
-        };
-        for slot in seller_slots.clone() {
-            let (member, instrument) = get_position(slot);
-            slots[slot].cover = match frozen.covers.get(slot) {
-                Some(&cover)
-                    if cover != UNKNOWN_COVER && !batch.has_outdated_covers[member.to_index()] =>
-                {
-                    cover
-                }
-                _ => get_capped_cover(cover, member, instrument),
-            };
-        }
-        let mut slots_at_risk = Vec::new();
-        for slot in seller_slots {
-            slots[slot].slack += i128::from(slots[slot].cover);
-            if gross_sales[slot] > slots[slot].cover {
-                let (member, instrument) = get_position(slot);
-                slots_at_risk.push((member.to_index(), (instrument, slot as u32)));
-            }
-        }
         let mut shard = Self {
             index,
             frozen,
@@ -151,7 +95,7 @@ impl<'a> ShardState<'a> {
             shard.states[item] = State::Withdrawn;
             shard.move_securities(&frozen.items[item], -1);
         }
-        (shard, slots_at_risk)
+        shard
     }
 
     #[inline]
@@ -175,6 +119,12 @@ impl<'a> ShardState<'a> {
 
     pub fn read_cover(&self, key: SlotKey) -> u64 {
         get_capped_cover(self.cover, key.member, get_instrument(self.index, key.book.into()))
+    }
+
+    /// Starts to load what adding a slot for `key` reads.
+    #[inline]
+    pub fn prefetch_position(&self, key: SlotKey) {
+        self.cover.prefetch_cover(key.member, get_instrument(self.index, key.book.into()));
     }
 
     /// Adds `item` to the slacks of its two slots if `sign` is 1, and removes it if `sign` is -1.
@@ -202,10 +152,13 @@ impl<'a> ShardState<'a> {
         slot
     }
 
-    /// Returns the seller of each short frozen position, and about the cash that it will not receive.
-    pub fn iter_expected_losses(&self) -> impl Iterator<Item = (MemberId, i128)> {
-        let short_slots = (0..).zip(&self.table.slots).filter(|(_, slot)| slot.slack < 0);
-        short_slots.filter_map(|(index, slot)| {
+    /// Returns the seller of each short one of the frozen `slots`, and about the cash that it will not receive.
+    pub fn iter_expected_losses(
+        &self,
+        slots: impl Iterator<Item = u32>,
+    ) -> impl Iterator<Item = (MemberId, i128)> {
+        let slots = slots.map(|index| (index, &self.table.slots[index as usize]));
+        slots.filter(|(_, slot)| slot.slack < 0).filter_map(|(index, slot)| {
             let sale = self.get_item(self.frozen.get_sales(index).next()?);
             let missing = u128::from(convert_to_limit(-slot.slack));
             let loss = (missing * u128::from(sale.amount)).checked_div(sale.quantity.into())?;
@@ -247,9 +200,9 @@ impl<'a> ShardState<'a> {
 
     /// Returns the frozen purchases of `buyer`, and the loaded ones that have been grouped.
     #[inline]
-    pub fn iter_purchases(&self, buyer: MemberId) -> impl Iterator<Item = u32> + Clone + use<'_> {
+    pub fn get_purchases(&self, buyer: MemberId) -> [&[u32]; 2] {
         let loaded = self.loaded_purchases.as_ref().map_or(&[][..], |it| it.get(buyer.to_index()));
-        self.frozen.get_purchases_by_member().get(buyer.to_index()).iter().chain(loaded).copied()
+        [self.frozen.get_purchases_by_member().get(buyer.to_index()), loaded]
     }
 
     /// Returns each loaded item that settles or has another blocker, with its old and its new blocker.
@@ -261,14 +214,21 @@ impl<'a> ShardState<'a> {
     }
 
     pub fn build_decision(&self) -> ShardDecision {
-        let states = (0..).zip(&self.states[..self.frozen.items.len()]);
-        let rolled = states.filter_map(|(index, state)| Some((index, state.get_blocker()?)));
+        // Which items roll is unpredictable, so the loop has no branch on that.
+        let states = &self.states[..self.frozen.items.len()];
+        let rolled_count = states.iter().filter(|state| state.get_blocker().is_some()).count();
+        let (mut rolled, mut count) = (vec![(0, Blocker::Cash); rolled_count + 1], 0);
+        for (index, blocker) in (0..).zip(states.iter().map(|state| state.get_blocker())) {
+            rolled[count] = (index, blocker.unwrap_or(Blocker::Cash));
+            count += usize::from(blocker.is_some());
+        }
+        rolled.truncate(rolled_count);
         let get_store_index = |index: u32| self.origins[index as usize - self.frozen.items.len()].0;
         let waiting =
             self.iter_waiting_changes().map(|(index, _, new)| (get_store_index(index), new));
         let unfinished = self.unfinished.iter().map(|slot| self.get_key(*slot));
         ShardDecision {
-            rolled: rolled.collect(),
+            rolled,
             waiting: waiting.sorted_unstable_by_key(|it| it.0).collect(),
             unfinished: unfinished.sorted_unstable().dedup().collect(),
         }
@@ -307,13 +267,22 @@ impl<'a> ShardState<'a> {
         let added = added.sorted_unstable_by_key(|(key, _)| **key);
         let placeholder = Net { amount: 0, asset: AssetId::CASH, member: MemberId(0) };
         let (mut nets, mut count) = (vec![placeholder; frozen_slots.len() + added.len()], 0);
-        for (key, slot) in
-            self.frozen.keys.iter().zip(frozen_slots).merge_by(added, |a, b| a.0 < b.0)
-        {
-            let instrument = get_instrument(self.index, key.book.into());
-            nets[count] = check_net(key.member, instrument, slot.cover, slot.get_net())?;
-            count += usize::from(nets[count].amount != 0);
+        let mut add_nets = |keys: &[SlotKey], slots: &[Slot]| {
+            for (key, slot) in keys.iter().zip(slots) {
+                let instrument = get_instrument(self.index, key.book.into());
+                nets[count] = check_net(key.member, instrument, slot.cover, slot.get_net())?;
+                count += usize::from(nets[count].amount != 0);
+            }
+            Ok(())
+        };
+        let (mut keys, mut slots) = (&self.frozen.keys[..], frozen_slots);
+        for (key, slot) in added {
+            let lower_count = keys.iter().take_while(|it| *it < key).count();
+            add_nets(&keys[..lower_count], slots)?;
+            add_nets(&[*key], &[*slot])?;
+            (keys, slots) = (&keys[lower_count..], &slots[lower_count..]);
         }
+        add_nets(keys, slots)?;
         nets.truncate(count);
         Ok(nets)
     }

@@ -265,6 +265,23 @@ impl<'s, 'a> Solver<'s, 'a> {
         }
     }
 
+    /// On a single shard: returns the listed items that wait for cash, with their buyers.
+    pub fn list_cash_blocked(&self) -> Vec<(MemberId, BlockedItem)> {
+        let ids = self.blocked_items.iter();
+        let ids = ids.filter(|id| self.get_state(**id) == State::Blocked(Blocker::Cash));
+        Vec::from_iter(ids.map(|&id| {
+            let item = self.get_item(id);
+            (item.buyer, BlockedItem::new(id, item.age, item.amount))
+        }))
+    }
+
+    /// On all shards: takes over the result of a shard's [`Self::list_cash_blocked`].
+    pub fn add_cash_blocked(&mut self, items: &[(MemberId, BlockedItem)]) {
+        for &(buyer, item) in items {
+            self.cash.get_lists_mut(buyer.0.into()).blocked.push(item);
+        }
+    }
+
     #[inline]
     pub fn mark_dirty(&mut self, id: SlotId) {
         let slot = self.get_slot_mut(id);
@@ -429,13 +446,16 @@ impl<'s, 'a> Solver<'s, 'a> {
         let lists = self.cash.get_lists_mut(slot.index);
         if !std::mem::replace(&mut lists.has_all_debits, true) {
             let buyer = MemberId(slot.index as u16);
-            lists
-                .debits
-                .reserve_exact(self.shards.iter().map(|it| it.iter_purchases(buyer).count()).sum());
-            for (shard, state) in (0..).zip(&*self.shards) {
-                let purchases = state.iter_purchases(buyer);
-                lists.debits.extend(purchases.map(|index| ItemId { shard, index }));
+            let parts = Vec::from_iter(self.shards.iter().map(|it| it.get_purchases(buyer)));
+            parts.iter().for_each(|[frozen, _]| prefetch_line(frozen, 0));
+            let mut debits = std::mem::take(&mut lists.debits).into_vec();
+            debits.reserve_exact(parts.iter().flatten().map(|indexes| indexes.len()).sum());
+            for (shard, part) in (0..).zip(parts) {
+                for indexes in part {
+                    debits.extend(indexes.iter().map(|&index| ItemId { shard, index }));
+                }
             }
+            lists.debits = debits.into();
         }
     }
 

@@ -11,6 +11,8 @@ use crate::trade_map::TradeMap;
 const WINDOW_LENGTH: u64 = 1 << 16;
 /// It returns at most this many ranges of earlier trades, and as many of the batch's own.
 const MAX_RANGE_COUNT: usize = 32;
+/// Each range of earlier trades costs a list for each member, so there is one for this many trades.
+const EARLIER_TRADES_PER_RANGE: usize = 1 << 14;
 
 /// Why a trade is not eligible. If several causes apply, the first one here counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,8 +172,12 @@ impl BatchTrades {
         let first = TradeNumber::new(self.batch_id, 0).0;
         let own = (first..first + self.causes.len() as u64).step_by(WINDOW_LENGTH as usize);
         let mut ranges = Vec::new();
-        for starts in [Vec::from_iter(earlier), Vec::from_iter(own)] {
-            let groups = starts.chunks(starts.len().div_ceil(MAX_RANGE_COUNT).max(1));
+        let earlier_range_count =
+            (self.earlier.len() / EARLIER_TRADES_PER_RANGE + 1).min(MAX_RANGE_COUNT);
+        for (starts, range_count) in
+            [(Vec::from_iter(earlier), earlier_range_count), (Vec::from_iter(own), MAX_RANGE_COUNT)]
+        {
+            let groups = starts.chunks(starts.len().div_ceil(range_count).max(1));
             ranges.extend(
                 groups.map(|it| TradeNumber(it[0])..TradeNumber(it[it.len() - 1] + WINDOW_LENGTH)),
             );
@@ -223,7 +229,7 @@ mod tests {
         let mut trades = BatchTrades::new(batch_id);
         let build_trade = |number| Trade { number, seller: MemberId(1), ..Trade::default() };
         for earlier_id in (1..50).map(BatchId) {
-            for index in [0, 65_535, 65_536, 1_000_000] {
+            for index in (0..1000).chain([65_535, 65_536, 1_000_000]) {
                 let number = TradeNumber::new(earlier_id, index);
                 trades.add_trade(&build_trade(number));
                 expected.push((number, false));
@@ -238,7 +244,7 @@ mod tests {
             }
         }
         let (ranges, mut listed) = (trades.split_numbers(), Vec::new());
-        assert!((4..=2 * MAX_RANGE_COUNT).contains(&ranges.len()), "got {} ranges", ranges.len());
+        assert!((6..=2 * MAX_RANGE_COUNT).contains(&ranges.len()), "got {} ranges", ranges.len());
         for numbers in ranges {
             trades.visit_listed(numbers, |number, _, cause| listed.push((number, cause.is_some())));
         }

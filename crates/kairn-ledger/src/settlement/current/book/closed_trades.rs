@@ -51,6 +51,7 @@ impl Book {
     /// Records `close`, which must be that of the oldest frozen batch.
     pub fn record_close(&mut self, close: Close, parallelism: Parallelism) {
         let (trades, batch) = self.frozen.pop_front().expect("a batch is funding");
+        self.slot_cache = Default::default();
         let unapplied = (!trades.is_closed)
             .then(|| UnappliedChanges { batch: Arc::new(batch), cover_changes: Vec::new() });
         self.closed = Some(ClosedTrades { trades, close: Arc::new(close), parallelism, unapplied });

@@ -4,7 +4,9 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use kairn_protocol::{AssetId, MemberId, Trade, TradeDate, TradeNumber, decode, encode_into};
+use kairn_protocol::{
+    AssetId, MemberId, Trade, TradeDate, TradeNumber, decode, encode_into, prefetch_line,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -103,6 +105,10 @@ impl DuePages {
         // By offset: the index of the trade's page plus 1, and its index there.
         let mut positions = [(0u16, 0u16); 1 << PAGE_BITS];
         for (page, page_number) in self.pages.iter().zip(1..) {
+            // The trades are read out of order, which the processor's prefetcher cannot follow.
+            (0..size_of_val(&page.terms[..]))
+                .step_by(64)
+                .for_each(|it| prefetch_line(&page.terms, it));
             for (tag, index) in page.tags.iter().zip(0..) {
                 positions[usize::from(tag & OFFSET_MASK)] = (page_number, index);
             }

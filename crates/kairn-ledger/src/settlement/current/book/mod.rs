@@ -17,7 +17,7 @@ mod terms;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch};
+use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch, SlotCache};
 use kairn_protocol::{BatchId, MemberBacklog, MemberId, OptionalTerms, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,8 @@ pub(super) struct Book {
     collector: Collector,
     /// The batches whose funding is open, oldest first.
     frozen: VecDeque<(BatchTrades, FrozenBatch)>,
+    /// That of the first of `frozen`.
+    slot_cache: SlotCache,
     closed: Option<ClosedTrades>,
     /// It may lack the changes of `closed`. Call [`Self::update_backlog`] before using it.
     backlog: Backlog,
@@ -96,6 +98,7 @@ impl Book {
             collecting: BatchTrades::new(collecting_batch),
             collector: Collector::default(),
             frozen: VecDeque::new(),
+            slot_cache: SlotCache::default(),
             closed: None,
             backlog: Backlog::default(),
             parked: TradeMap::default(),

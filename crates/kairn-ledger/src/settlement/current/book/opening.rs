@@ -38,6 +38,11 @@ impl Schedule {
         if self.is_closed { 0 } else { self.trades.count_due_trades(self.due_date) }
     }
 
+    /// Returns the number of trades of the earliest date that has any.
+    pub fn count_next_trades(&self) -> usize {
+        self.trades.find_first_date().map_or(0, |date| self.trades.count_due_trades(date))
+    }
+
     pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
         writer.write_value(&(self.due_date, self.is_closed))?;
         self.trades.write_snapshot(writer)?;

@@ -3,8 +3,8 @@
 use kairn_netting::{
     Cover, Parallelism,
     close::{
-        Backlog, ByMember, CashCall, Close, FrozenBatch, Funding, SHARD_COUNT, Step, close_batch,
-        close_covered_batch, compute_cash_calls, compute_positions,
+        Backlog, ByMember, CashCall, Close, FrozenBatch, Funding, Prepared, SHARD_COUNT, SlotCache,
+        Step, close_batch, close_covered_batch, compute_cash_calls, compute_positions,
     },
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, Position, TradeNumber, prefetch_line};
@@ -14,6 +14,13 @@ use crate::{
     book_change::{FinalTotals, PairTotal, SubmittedTrade},
     member_table::{get_or_extend, map_members},
 };
+
+/// The growth of the heap in one batch, as measured in `journal/close-cost.md`.
+const BYTES_PER_OPENING_TRADE: usize = 40;
+const BYTES_PER_RECOVERED_TRADE: usize = 128;
+/// The settled trades are grouped in passes of about this many, which reuse the same memory.
+const TRADES_PER_PASS: u64 = 1 << 22;
+const MAX_PASS_COUNT: u64 = 4;
 
 impl Book {
     /// Like [`Self::count_batch_trades`], with the trades that the next `Freeze` finds due.
@@ -89,16 +96,21 @@ impl Book {
         self.frozen.front().expect("a batch is funding")
     }
 
-    /// See [`FrozenBatch::cache_covers`]. The previous batch must have settled.
-    pub fn cache_covers(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
-        self.frozen.front_mut().expect("a batch is funding").1.cache_covers(cover, parallelism);
+    /// Builds the [`SlotCache`] of the oldest frozen batch. The previous batch must have settled.
+    pub fn cache_slots(&mut self, cover: &dyn Cover, parallelism: Parallelism) {
+        self.slot_cache =
+            SlotCache::new(&self.get_funding_batch().1, &self.backlog, cover, parallelism);
     }
 
-    /// Reports a cover that may differ from that of [`Self::cache_covers`]. `None` stands for all assets.
+    /// Reports a cover that may differ from that of [`Self::cache_slots`]. `None` stands for all assets.
     pub fn note_funding_cover_change(&mut self, member: MemberId, asset: Option<AssetId>) {
-        if let Some((_, batch)) = self.frozen.front_mut() {
-            batch.note_cover_change(member, asset);
-        }
+        self.slot_cache.note_cover_change(member, asset);
+    }
+
+    /// Returns about the new memory that an opening, or the end of the present outages, would need at once.
+    pub fn estimate_burst_bytes(&self) -> usize {
+        BYTES_PER_OPENING_TRADE * self.schedule.count_next_trades()
+            + BYTES_PER_RECOVERED_TRADE * self.backlog.count_outage_trades()
     }
 
     /// See [`close_covered_batch`]. The previous batch must have settled.
@@ -124,6 +136,7 @@ impl Book {
         parallelism: Parallelism,
         on_step: &mut dyn FnMut(Step),
     ) -> Close {
+        let prepared = Prepared { close: prepared, slots: std::mem::take(&mut self.slot_cache) };
         if self.get_funding_batch().0.is_closed {
             return self
                 .compute_covered_close(funding.cover, parallelism)
@@ -153,17 +166,22 @@ impl Book {
         parallelism: Parallelism,
     ) -> FinalTotals {
         let (_, batch) = self.get_funding_batch();
-        let shards = batch.map_shards(parallelism, 0..SHARD_COUNT, |shard| {
-            close.group_settled(shard, batch, &self.backlog)
-        });
-        let mut totals = map_members(parallelism, 0..batch.member_count(), |submitter, _| {
-            shards.iter().for_each(|shard| prefetch_line(shard.get(submitter), 0));
-            let mut row = Vec::new();
-            for trades in shards.iter().map(|shard| shard.get(submitter)) {
-                trades.iter().for_each(|trade| add_final_trade(&mut row, *trade));
-            }
-            row
-        });
+        let mut totals = vec![Vec::new(); batch.member_count()];
+        let pass_count =
+            (close.counts.settled_count / TRADES_PER_PASS + 1).min(MAX_PASS_COUNT) as usize;
+        for pass in 0..pass_count {
+            let shards = batch.map_shards(parallelism, 0..SHARD_COUNT, |shard| {
+                (shard % pass_count == pass)
+                    .then(|| close.group_settled(shard, batch, &self.backlog))
+            });
+            let shards = Vec::from_iter(shards.into_iter().flatten());
+            map_members(parallelism, &mut totals, |submitter, row| {
+                shards.iter().for_each(|shard| prefetch_line(shard.get(submitter), 0));
+                for trades in shards.iter().map(|shard| shard.get(submitter)) {
+                    trades.iter().for_each(|trade| add_final_trade(row, *trade));
+                }
+            });
+        }
         // The children of a split trade have taken over its amount.
         for submitted in
             cancelled.iter().filter(|it| self.splits.find_children_batch(it.trade.number).is_none())

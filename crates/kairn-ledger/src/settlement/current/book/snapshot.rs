@@ -141,6 +141,7 @@ impl BookSnapshot {
             collector: collecting.collect_trades(),
             collecting: collecting.trades,
             frozen: frozen.collect(),
+            slot_cache: Default::default(),
             closed: None,
             backlog: Backlog::restore(self.backlog, parallelism)?,
             parked: TradeMap::default(),
