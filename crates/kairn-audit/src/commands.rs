@@ -184,6 +184,10 @@ impl Auditor {
             Command::RequireMatch { trades } if rules.has(Capability::OrderedStreams) => {
                 self.require_matches(member, trades, streams)?
             }
+            &Command::InstructCounterparty { counterparty, instruction } => {
+                let record = self.book.bulk_records.entry((member, counterparty)).or_default();
+                record.apply_instruction(instruction, decoded.version)
+            }
             Command::SplitTrades(requests) => return self.replay_splits(member, requests, streams),
             Command::InstructTrades(items) => {
                 return self.replay_instruction_items(member, decoded, items, streams, deferred);

@@ -44,7 +44,9 @@ impl Auditor {
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let capability = match command {
             _ if decoded.recorded.command.is_tagged() => Some(Capability::TaggedPayloads),
-            Command::SubmitRows(_) | Command::InstructTrades(_) => Some(Capability::OrderedStreams),
+            Command::SubmitRows(_)
+            | Command::InstructTrades(_)
+            | Command::InstructCounterparty { .. } => Some(Capability::OrderedStreams),
             Command::SetDefaultAgreement(_) => Some(Capability::DefaultAgreement),
             Command::SetCalendar(_) | Command::ConfirmTime { .. } | Command::SplitTrades(_) => {
                 Some(Capability::BusinessDay)
@@ -208,6 +210,10 @@ impl Auditor {
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } => validate_item_count(trades.len()),
             Command::InstructTrades(items) => validate_item_count(items.len()),
+            Command::InstructCounterparty { counterparty, .. } => require_rule(
+                counterparty.to_index() < self.accounts.len(),
+                "the counterparty is not a member",
+            ),
             Command::SplitTrades(requests) => self.validate_splits(requests),
             Command::SetDefaultAgreement(limit) => validate_limit(*limit),
             Command::SubmitRows(group) => {

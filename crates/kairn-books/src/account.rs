@@ -7,9 +7,9 @@ use std::{
 
 use kairn_protocol::{
     AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, BusinessDay, Capability,
-    Command, CommandStream, Digest, Holding, Instruction, InstructionRecord, InstrumentStatus,
-    LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey, RequestVersion, Rules, TradeDate,
-    TradeId, TradeKey, TradeNumber, TradeSplit, extend_movements_digest,
+    Command, CommandStream, CounterpartyRecord, Digest, Holding, Instruction, InstructionRecord,
+    InstrumentStatus, LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey, RequestVersion, Rules,
+    TradeDate, TradeId, TradeKey, TradeNumber, TradeSplit, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -141,6 +141,7 @@ pub(crate) struct CurrentAccount {
     pub records: Arc<BTreeMap<TradeNumber, InstructionRecord>>,
     /// Its records of ids that are not accepted yet.
     pub id_records: Arc<BTreeMap<(TradeDate, TradeKey), InstructionRecord>>,
+    pub counterparty_records: Arc<BTreeMap<MemberId, CounterpartyRecord>>,
     /// See [`crate::Books::list_rejected_ids`]. Each has its counterparty.
     pub rejected_ids: Arc<BTreeMap<(TradeDate, TradeKey), (TradeId, MemberId)>>,
     /// After a loss of data, these last until settlement resumes, and until the member ends its recovery.
@@ -354,6 +355,13 @@ impl Account {
         match command {
             Command::SetAgreements(agreements) => {
                 self.agreements.extend(agreements.iter().map(|item| (item.submitter, item.limit)));
+            }
+            &Command::InstructCounterparty { counterparty, instruction } => {
+                let records = Arc::make_mut(&mut self.current.counterparty_records);
+                records
+                    .entry(counterparty)
+                    .or_default()
+                    .apply_instruction(instruction, origin.version)
             }
             Command::SetDefaultAgreement(limit) => {
                 self.current.default_agreement = limit.to_matched()

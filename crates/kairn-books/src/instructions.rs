@@ -30,6 +30,18 @@ impl Books {
         self.account.current.id_records.get(&(date, key)).copied()
     }
 
+    /// Returns the version under which a row of the member holds its trade, by its own flag or by an instruction for
+    /// `counterparty`.
+    #[inline]
+    pub fn find_hold_version(
+        &self,
+        counterparty: MemberId,
+        (row_version, is_held): (RequestVersion, bool),
+    ) -> Option<RequestVersion> {
+        let record = self.account.current.counterparty_records.get(&counterparty);
+        record.and_then(|it| it.find_hold_version(row_version)).or(is_held.then_some(row_version))
+    }
+
     /// Returns the ids of the rows with `counterparty` that were rejected for an agreement or a suspension, either
     /// after a loss of data or while they had an instruction. The member may submit those again.
     pub fn list_rejected_ids(&self, counterparty: MemberId) -> Vec<(TradeDate, TradeId)> {

@@ -1,8 +1,8 @@
 //! Books the trades of rules 6: the member's own groups, and its counterparties' submissions.
 
 use kairn_protocol::{
-    AgreementMode, LogIndex, Row, RowGroup, RowResult, RowResults, Side, SubmissionNotice,
-    TermsRow, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
+    AgreementMode, LogIndex, RequestVersion, Row, RowGroup, RowResult, RowResults, Side,
+    SubmissionNotice, TermsRow, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
 };
 
 use crate::{
@@ -69,7 +69,7 @@ impl Books {
                     };
                     let version = row.version;
                     self.add_trade(&NewTrade { trade: &trade, match_state, version, root: None })?;
-                    if row.is_held {
+                    if let Some(version) = self.find_row_hold(&row) {
                         self.instruct_trade(number, TradeInstruction::Hold, version)?;
                     }
                 }
@@ -79,14 +79,19 @@ impl Books {
                     if row.optional_terms.as_ref().is_some_and(|terms| terms.allows_partial) {
                         self.mark_descendants(log_index, &trade, row.version);
                     }
-                    if row.is_held {
-                        self.note_row_instruction(number, TradeInstruction::Hold, row.version)?;
+                    if let Some(version) = self.find_row_hold(&row) {
+                        self.note_row_instruction(number, TradeInstruction::Hold, version)?;
                     }
                 }
                 (Row::Match { .. }, _) => return Err(BooksError::OutcomeMismatch(sequence)),
             }
         }
         results.next().map_or(Ok(()), |_| Err(BooksError::OutcomeMismatch(sequence)))
+    }
+
+    #[inline]
+    fn find_row_hold(&self, row: &TermsRow<&[u8]>) -> Option<RequestVersion> {
+        self.find_hold_version(row.terms.counterparty, (row.version, row.is_held))
     }
 
     /// A row disputes the trade with its id if that is of the same counterparty, which submitted it.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State};
-use kairn_member::{InstructedTrade, MemberNode, RequestStart, Topic};
-use kairn_protocol::{Instruction, InstructionOutcome};
+use kairn_member::{InstructedTrade, MemberError, MemberNode, RequestStart, Topic};
+use kairn_protocol::{Command, Instruction, InstructionOutcome, MemberId};
 
 use super::{
     error::{ApiError, ApiResult, JsonBody},
@@ -56,6 +56,8 @@ pub(super) async fn instruct_trades(
                 .host
                 .order
                 .record_request(Topic::Selection { counterparty, is_cancellation }, &start)?;
+            // The record comes first, so that the selection has each row of a replaced node that precedes it.
+            record_for_counterparty(&node, (instruction, start), counterparty).await?;
             let selection = select_counterparty_trades(&node, instruction, counterparty).await?;
             if !is_cancellation {
                 rejected_trades = select_rejected_trades(&node, counterparty).await;
@@ -116,6 +118,21 @@ pub(super) async fn instruct_trades(
         report.failures.extend(reference.map(|trade| InstructionFailure { trade, reason }));
     }
     Ok(Json(report))
+}
+
+/// Has the ledger apply `instruction` to the rows with `counterparty` that only an earlier node has.
+async fn record_for_counterparty(
+    node: &MemberNode,
+    (instruction, start): (Instruction, RequestStart),
+    counterparty: MemberId,
+) -> Result<(), ApiError> {
+    let command = Command::InstructCounterparty { counterparty, instruction };
+    let receipt = node.context().execute_back_office_command(command, None, start);
+    match wait_while_running(node, NETWORK_TIMEOUT, receipt).await {
+        Some(Ok(_)) => Ok(()),
+        Some(Err(error @ MemberError::StaleOrderToken)) => Err(error.into()),
+        _ => Err(ApiError::outcome_unknown("the instruction has no answer; repeat the request")),
+    }
 }
 
 /// Returns one outcome for each of `trades`.

@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     disk::{Disk, ValueFile},
     funding::EarlyStop,
+    last_run::read_last_epoch,
     outbox::Outbox,
     role::expects_active_role,
 };
@@ -80,7 +81,8 @@ impl NodeHost {
         };
         let names = disk.run(read_names).await?.filter(|it| it.0 == client.network_id());
         let Some((_, member, history_epoch, view)) = names else { return Ok(None) };
-        let outbox = Outbox::open(disk, client, member, self.order.clone()).await?;
+        let last_epoch = disk.run(read_last_epoch).await?;
+        let outbox = Outbox::open(disk, client, (member, last_epoch), self.order.clone()).await?;
         let directory = Arc::new(DirectoryCache::from_view(currency, view));
         Ok(Some((self.open_intake(member, directory, outbox), history_epoch)))
     }

@@ -26,6 +26,11 @@ fn get_run_file() -> ValueFile {
     ValueFile::new("last-run", b"KAIRNMLR")
 }
 
+/// Returns the last epoch that a process claimed on the directory, or 0.
+pub(crate) fn read_last_epoch(disk: &Disk) -> Result<NodeEpoch, MemberError> {
+    Ok(disk.read::<LastRun>(&get_run_file())?.map_or(NodeEpoch(0), |run| run.node_epoch))
+}
+
 /// Fails if a restore may have lost an answer that the last process gave and did not store. Otherwise
 /// the outbox takes every applied sequence for answered, which a later restore is checked against.
 pub(crate) async fn check_last_run(context: &Context) -> Result<(), MemberError> {

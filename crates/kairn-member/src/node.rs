@@ -31,7 +31,7 @@ use crate::{
     event_consumer::consume_events,
     funding::{Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
     host::{OpenIntake, store_names, store_new_names},
-    last_run::{check_last_run, end_run},
+    last_run::{check_last_run, end_run, read_last_epoch},
     lease::answer_renewal_requests,
     legacy::{check_directory_age, release_matched_holds},
     metrics::Metrics,
@@ -184,7 +184,10 @@ impl MemberNode {
         };
         let outbox = match &intake {
             Some(intake) => intake.outbox.clone(),
-            None => Outbox::open(&disk, &client, member, order.clone()).await?,
+            None => {
+                let last_epoch = disk.run(read_last_epoch).await?;
+                Outbox::open(&disk, &client, (member, last_epoch), order.clone()).await?
+            }
         };
         link_peer(&outbox, history_epoch);
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));

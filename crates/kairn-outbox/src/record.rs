@@ -9,8 +9,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    BatchId, DecodeError, LogIndex, RequestVersion, RowGroup, TradeNumber, decode, encode,
-    limits::MAX_GROUP_TRADES,
+    BatchId, DecodeError, LogIndex, NodeEpoch, RequestVersion, RowGroup, TradeNumber, decode,
+    encode, limits::MAX_GROUP_TRADES,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,8 @@ pub struct RecoveredRecords {
     pub unconverted_rows: Option<Vec<StoredRow>>,
     /// See [`Record::Cursor`]. A checkpoint of the books after it may hide the result of a row.
     pub cursor: Option<LogIndex>,
+    /// The last epoch that a process claimed on this directory, or 0. No record has it, so the owner sets it.
+    pub last_epoch: NodeEpoch,
     pub(crate) last_notice: TradeNumber,
     pub(crate) next_serial: u64,
     pub(crate) confirmed: StreamSequences,

@@ -149,6 +149,8 @@ pub enum Command {
     PermitRecoveryKey { issuer: IssuerId, key: PublicKey },
     /// Issuer, from rules 6: applies `action` to its own `assets`, which are in strictly ascending order.
     ServiceAssets { action: AssetAction, assets: Vec<AssetId> },
+    /// Member, from rules 6: updates its [`crate::CounterpartyRecord`]. It changes no accepted trade.
+    InstructCounterparty { counterparty: MemberId, instruction: Instruction },
 }
 
 impl Command {
@@ -172,7 +174,9 @@ impl Command {
             Self::InstructId { .. }
             | Self::SetIdHolds { .. }
             | Self::SetCounterpartyHold { .. } => Capability::IdInstructions,
-            Self::SubmitRows(_) | Self::InstructTrades(_) => Capability::OrderedStreams,
+            Self::SubmitRows(_) | Self::InstructTrades(_) | Self::InstructCounterparty { .. } => {
+                Capability::OrderedStreams
+            }
             Self::SetDefaultAgreement(_) => Capability::DefaultAgreement,
             Self::SetCalendar(_) | Self::ConfirmTime { .. } | Self::SplitTrades(_) => {
                 Capability::BusinessDay

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RequestVersion, TermsDigest, TradeDate, TradeId, TradeNumber};
+use crate::{Instruction, NodeEpoch, RequestVersion, TermsDigest, TradeDate, TradeId, TradeNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TradeReference {
@@ -105,6 +105,42 @@ impl InstructionRecord {
     pub fn is_cancel_requested(&self) -> bool {
         self.is_cancel_requested
     }
+}
+
+/// What a member has asked for all its trades with one counterparty.
+///
+/// The node that took the request names each trade that it knows. This record *covers* the rows that it may not know:
+/// those whose version is of an earlier node epoch than the request's. A row without an epoch is never covered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterpartyRecord {
+    /// The latest hold (true) or release.
+    hold: Option<(RequestVersion, bool)>,
+    cancellation: Option<RequestVersion>,
+}
+
+impl CounterpartyRecord {
+    pub fn apply_instruction(&mut self, instruction: Instruction, version: RequestVersion) {
+        match instruction {
+            Instruction::Cancel => self.cancellation = self.cancellation.max(Some(version)),
+            _ => self.hold = self.hold.max(Some((version, instruction == Instruction::Hold))),
+        }
+    }
+
+    /// Returns whether a row with `row_version` must add no trade.
+    pub fn is_withdrawing(&self, row_version: RequestVersion) -> bool {
+        self.cancellation.is_some_and(|version| is_covering(version, row_version))
+    }
+
+    /// Returns the version under which a row with `row_version` holds its trade, if it does. A cancellation holds
+    /// the accepted trade that the row repeats or matches.
+    pub fn find_hold_version(&self, row_version: RequestVersion) -> Option<RequestVersion> {
+        let hold = self.hold.and_then(|(version, is_held)| is_held.then_some(version));
+        hold.max(self.cancellation).filter(|version| is_covering(*version, row_version))
+    }
+}
+
+fn is_covering(version: RequestVersion, row_version: RequestVersion) -> bool {
+    (NodeEpoch(1)..version.epoch()).contains(&row_version.epoch())
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use super::{
     PartyRecord,
     backlog::{Backlog, Blocker},
     instruments::Servicing,
+    record::BulkRecord,
 };
 use crate::{
     Auditor,
@@ -180,6 +181,8 @@ pub(crate) struct Book {
     /// Those of the last accepted trade that had any. A day's trades mostly have equal ones.
     last_terms: Arc<OptionalTerms>,
     pub(crate) id_records: HashMap<MemberId, BTreeMap<DatedId, IdRecord>>,
+    /// By the member that instructed, and the counterparty.
+    pub(crate) bulk_records: HashMap<(MemberId, MemberId), BulkRecord>,
     /// By submitter: the sequence of its last group with a deferred row, by counterparty, or under `None`
     /// for all of them.
     pub(super) deferrals: HashMap<MemberId, BTreeMap<Option<MemberId>, (u64, Deferral)>>,

@@ -1,6 +1,6 @@
 //! What one party has asked for one trade. The result does not depend on the order of the requests.
 
-use kairn_protocol::{TermsDigest, TradeInstruction};
+use kairn_protocol::{Instruction, NodeEpoch, TermsDigest, TradeInstruction};
 
 /// Each optional field has the highest version of its kind of request.
 #[derive(Clone, Copy, Default)]
@@ -58,5 +58,33 @@ impl PartyRecord {
 
     pub(super) fn is_holding(&self, compute_terms: impl FnOnce() -> TermsDigest) -> bool {
         self.has_hold() || self.is_disputing(compute_terms)
+    }
+}
+
+/// The highest versions of a member's instructions for all its trades with one counterparty.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BulkRecord {
+    hold: u64,
+    release: u64,
+    cancel: u64,
+}
+
+impl BulkRecord {
+    pub(crate) fn apply_instruction(&mut self, instruction: Instruction, version: u64) {
+        let highest = match instruction {
+            Instruction::Hold => &mut self.hold,
+            Instruction::Release => &mut self.release,
+            Instruction::Cancel => &mut self.cancel,
+        };
+        *highest = version.max(*highest);
+    }
+
+    /// Returns the hold, unless it is released, and the cancellation, each if its node epoch follows the row's.
+    pub(super) fn list_covering_versions(&self, row_version: u64) -> [Option<u64>; 2] {
+        let row_epoch = NodeEpoch::from_sequence(row_version);
+        let is_covering =
+            |version: &u64| row_epoch.0 > 0 && NodeEpoch::from_sequence(*version) > row_epoch;
+        [(self.hold >= self.release).then_some(self.hold), Some(self.cancel)]
+            .map(|version| version.filter(is_covering))
     }
 }

@@ -8,7 +8,11 @@ use kairn_protocol::{
     Trade, TradeAck, TradeId, TradeInstruction, TradeKind, TradeNumber, TradeRejection,
 };
 
-use super::{BookTrade, TradeIdentity, instructions::Notices, links::Predecessor};
+use super::{
+    BookTrade, TradeIdentity,
+    instructions::{Notices, RequestOrigin},
+    links::Predecessor,
+};
 use crate::{
     Auditor, TradeStep, ViolationKind,
     chunk::{DecodedCommand, Streams},
@@ -30,6 +34,10 @@ struct SubmittedRow<'a> {
     id: DatedId,
     trade_id: TradeId,
     fields: &'a TermsRow<&'a [u8]>,
+    /// The version of the hold that the row, or an instruction for its counterparty, puts on its trade.
+    hold_version: Option<u64>,
+    /// Whether a cancellation for its counterparty covers the row.
+    is_withdrawn: bool,
 }
 
 impl SubmittedRow<'_> {
@@ -127,7 +135,20 @@ impl Auditor {
                 continue;
             };
             let id = (group.trade_date, decoded.row_keys[index]);
-            let row = SubmittedRow { submitter, index, id, trade_id, fields: &fields };
+            let bulk_record = self.book.bulk_records.get(&(submitter, fields.terms.counterparty));
+            let [hold, cancel] =
+                bulk_record.map_or([None; 2], |it| it.list_covering_versions(fields.version.0));
+            let hold_version = fields.is_held.then_some(fields.version.0).max(hold).max(cancel);
+            let is_withdrawn = cancel.is_some();
+            let row = SubmittedRow {
+                submitter,
+                index,
+                id,
+                trade_id,
+                fields: &fields,
+                hold_version,
+                is_withdrawn,
+            };
             let (expected, claim) = self.compute_result(&row, actual, deferred);
             check_result(expected)?;
             if let Some(claim) = claim {
@@ -199,8 +220,9 @@ impl Auditor {
         });
         let rejection = rejection.or_else(|| {
             let has_padded_id = !fields.ignores_conflict && is_padded(&row.trade_id);
-            let withdrawals =
+            let mut withdrawals =
                 [own_record, other_record].map(|it| it.is_some_and(|it| it.record.has_cancel));
+            withdrawals[0] |= row.is_withdrawn;
             self.find_new_trade_rejection(
                 (submitter, counterparty),
                 (!is_distribution).then_some(fields.terms.amount),
@@ -271,8 +293,13 @@ impl Auditor {
                 return self.accept_row(row, number, is_unmatched, streams, notices);
             }
             RowResult::Duplicate(number) => {
-                if fields.is_held {
-                    self.instruct_by_row(row, number, TradeInstruction::Hold, notices);
+                if let Some(version) = row.hold_version {
+                    self.instruct_by_row(
+                        (submitter, version),
+                        number,
+                        TradeInstruction::Hold,
+                        notices,
+                    );
                 }
                 if let Some(entry) = self.book.trades.get(&number)
                     && entry.submitter != submitter
@@ -291,7 +318,7 @@ impl Auditor {
                     && get_parties(&entry.trade).contains(&fields.terms.counterparty)
                 {
                     self.instruct_by_row(
-                        row,
+                        (submitter, fields.version.0),
                         entry.trade.number,
                         TradeInstruction::Dispute,
                         notices,
@@ -314,17 +341,16 @@ impl Auditor {
 
     fn instruct_by_row(
         &mut self,
-        row: &SubmittedRow,
+        origin @ (submitter, _): RequestOrigin,
         number: TradeNumber,
         instruction: TradeInstruction,
         notices: &mut Notices,
     ) {
-        let origin = (row.submitter, row.fields.version.0);
         if let InstructionOutcome::Applied(_) =
             self.instruct_trade(origin, number, instruction, notices)
             && !self.book.trades[&number].is_split
         {
-            notices.push_own_hold(row.submitter, number, instruction);
+            notices.push_own_hold(submitter, number, instruction);
         }
     }
 
@@ -374,9 +400,9 @@ impl Auditor {
             {
                 entry.records.get_or_insert_default()[index] = id_record.record;
             }
-            if fields.is_held && party == submitter {
+            if let Some(version) = row.hold_version.filter(|_| party == submitter) {
                 let record = &mut entry.records.get_or_insert_default()[index];
-                record.apply_instruction(TradeInstruction::Hold, fields.version.0);
+                record.apply_instruction(TradeInstruction::Hold, version);
             }
             if entry.list_holds()[index] {
                 notices.push_own_hold(party, number, TradeInstruction::Hold);

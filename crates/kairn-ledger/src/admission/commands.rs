@@ -192,6 +192,14 @@ impl Admission {
                 );
                 Request::InstructTrades { hand_overs, items }
             }
+            Command::InstructCounterparty { counterparty, instruction } => {
+                self.directory.check_member(counterparty)?;
+                let version = version.unwrap_or(RequestVersion(sequence));
+                let records = self.get_intake_mut().counterparty_records.entry(member).or_default();
+                let record = Arc::make_mut(records).entry(counterparty).or_default();
+                record.apply_instruction(instruction, version);
+                return Ok(decide_done(Effect::None));
+            }
             Command::SplitTrades(items) => {
                 check_item_count(items.len())?;
                 let first_number = self.reserve_trade_numbers(2 * items.len() as u32)?;

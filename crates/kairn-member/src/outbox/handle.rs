@@ -12,7 +12,7 @@ use kairn_outbox::{
     Effect, NewRow, OutboxError, OutboxState, PreparedRows, RequestOrder, RequestStart, RowDelay,
     Submission,
 };
-use kairn_protocol::{Deferral, LogIndex, MemberId, TradeDate, TradeKey};
+use kairn_protocol::{Deferral, LogIndex, MemberId, NodeEpoch, TradeDate, TradeKey};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -91,11 +91,12 @@ impl Outbox {
     pub(crate) async fn open(
         disk: &Arc<Disk>,
         client: &Client,
-        member: MemberId,
+        (member, last_epoch): (MemberId, NodeEpoch),
         order: Arc<RequestOrder>,
     ) -> Result<Arc<Self>, MemberError> {
         let recover = move |disk: &Disk| {
-            let (files, recovered) = OutboxFiles::open(disk)?;
+            let (files, mut recovered) = OutboxFiles::open(disk)?;
+            recovered.last_epoch = last_epoch;
             Ok((
                 recovered.cursor,
                 OutboxState::new(member, order, recovered, files.log.get_range()),

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{OutboxState, Phase, UNKNOWN_SEQUENCE, recover_version};
+use super::{OutboxState, Phase, UNKNOWN_SEQUENCE, fix_version};
 use crate::{
     copy_state::CopyState,
     record::StoredRow,
@@ -26,6 +26,7 @@ use crate::{
 pub struct RowCopies {
     rows: Vec<(RowHandle, StoredRow)>,
     cursor: LogIndex,
+    previous_epoch: NodeEpoch,
     has_more: bool,
 }
 
@@ -40,7 +41,10 @@ impl RowCopies {
         let runs = self.rows.chunk_by(|left, right| get_key(left) == get_key(right));
         let groups = runs.flat_map(|rows| rows.chunks(MAX_GROUP_TRADES)).map(|rows| {
             let (trade_date, first_sequence) = get_key(&rows[0]);
-            let rows = Vec::from_iter(rows.iter().map(|(_, it)| it.row.to_terms_row(it.version)));
+            let rows =
+                Vec::from_iter(rows.iter().map(|(_, it)| {
+                    it.row.to_terms_row(fix_version(it.version, self.previous_epoch))
+                }));
             (first_sequence, RowGroup::pack(trade_date, 0, rows.iter()))
         });
         PackedCopies { groups: groups.collect(), cursor: self.cursor }
@@ -146,7 +150,12 @@ impl OutboxState {
             let (row, version) = (queued.row.clone(), queued.version);
             (handle, StoredRow { row, version, first_sequence })
         });
-        RowCopies { rows: rows.collect(), cursor: self.cursor, has_more }
+        RowCopies {
+            rows: rows.collect(),
+            cursor: self.cursor,
+            previous_epoch: self.previous_epoch,
+            has_more,
+        }
     }
 
     /// Takes the other node's result of [`Self::add_copies`] for `copies`.
@@ -197,7 +206,7 @@ impl OutboxState {
                 let last_group = last_other_group.max(self.get_last_own_group());
                 let is_unanswered = copy.first_sequence > last_group
                     || self.rows.find_equal_row(id_hash, &copy.row).is_some();
-                is_unanswered.then(|| (recover_version(copy.version), copy.first_sequence))
+                is_unanswered.then_some((copy.version, copy.first_sequence))
             }
             Phase::Active(_) if self.cursor >= claim_index => {
                 let id = id_hash.add_date(copy.row.trade.trade_date);

@@ -37,9 +37,14 @@ use crate::{
 /// The `first_sequence` of a row that was taken before the node had a role. No recorded group answers it.
 const UNKNOWN_SEQUENCE: u64 = u64::MAX;
 
-/// A version without an epoch has a position of the process that stored it, which precedes all of this process.
-fn recover_version(version: RequestVersion) -> RequestVersion {
-    if version.epoch() == NodeEpoch(0) { RequestVersion(0) } else { version }
+/// Returns the version of a row that leaves the process which took it, or that this process will not send under a claim
+/// of its own. A row without an epoch follows every request of `last_epoch`, and precedes those of the later ones.
+fn fix_version(version: RequestVersion, last_epoch: NodeEpoch) -> RequestVersion {
+    match (version.epoch(), last_epoch) {
+        (NodeEpoch(0), NodeEpoch(0)) => RequestVersion(0),
+        (NodeEpoch(0), _) => RequestVersion(last_epoch.next().claim_sequence() - 1),
+        _ => version,
+    }
 }
 
 enum Phase {
@@ -84,6 +89,8 @@ pub struct OutboxState {
     phase: Phase,
     /// The epoch that this process claimed last, or 0.
     epoch: NodeEpoch,
+    /// See [`RecoveredRecords::last_epoch`].
+    previous_epoch: NodeEpoch,
     /// Set until the member's stream has been read up to this index, which follows the claim. Only then is it known
     /// which of the rows from before the claim have a result.
     takeover_index: Option<LogIndex>,
@@ -121,6 +128,7 @@ impl OutboxState {
             order,
             phase: Phase::Starting,
             epoch: NodeEpoch(0),
+            previous_epoch: recovered.last_epoch,
             takeover_index: None,
             cursor: 0,
             rows: RowTable::default(),
@@ -141,7 +149,7 @@ impl OutboxState {
         for (serial, StoredRow { row, version, first_sequence }) in recovered.rows {
             state.rows.next_serial = serial;
             let row = (IdHash::from_id(&row.trade.trade_id), row);
-            let origin = (recover_version(version), first_sequence);
+            let origin = (fix_version(version, state.previous_epoch), first_sequence);
             let (_, row) = state.rows.insert_row(row, origin, None);
             (row.is_stored, row.is_record_current) = (true, true);
         }
@@ -159,7 +167,11 @@ impl OutboxState {
         if let Some(rows) = recovered.unconverted_rows {
             for StoredRow { row, version, first_sequence } in rows {
                 let row = (IdHash::from_id(&row.trade.trade_id), row);
-                state.add_row(row, (recover_version(version), first_sequence), None);
+                state.add_row(
+                    row,
+                    (fix_version(version, state.previous_epoch), first_sequence),
+                    None,
+                );
             }
             state.writer.unconverted_count = Some(state.writer.changed_rows.len());
             state.writer.acknowledged = recovered.acknowledged.into_iter().collect();
@@ -201,6 +213,7 @@ impl OutboxState {
         for &handle in &handles {
             let row = self.rows.get_row_mut(handle).expect("the handle is current");
             if row.phase == RowPhase::Queued {
+                row.match_number = TradeNumber(0);
                 self.scheduler.push_new_row(handle, now);
             }
             let version = match row.version.epoch() {
@@ -233,6 +246,14 @@ impl OutboxState {
             self.phase = Phase::Inactive;
             // That node may have rejected a row before this one took it.
             self.assign_first_sequences(active_epoch.next());
+            for handle in self.rows.list_handles() {
+                let row = self.rows.get_row_mut(handle).expect("the handle is current");
+                let version = fix_version(row.version, self.previous_epoch);
+                if std::mem::replace(&mut row.version, version) != version {
+                    row.is_record_current = false;
+                    self.writer.changed_rows.push_back(handle);
+                }
+            }
         }
     }
 
@@ -344,8 +365,9 @@ impl OutboxState {
         now: Instant,
     ) {
         if let Some(row) = self.rows.get_row_mut(handle).filter(|it| it.phase == RowPhase::Queued) {
-            // A match by number has no flags.
-            row.match_number = match_number.filter(|_| !row.row.is_held).unwrap_or_default();
+            // A match by number has no flags, and no version that an instruction for the counterparty could cover.
+            let is_plain = !row.row.is_held && row.version.epoch() == self.epoch;
+            row.match_number = match_number.filter(|_| is_plain).unwrap_or_default();
             self.scheduler.push_priority_row(handle, now);
         }
     }

@@ -350,7 +350,18 @@ impl OutboxState {
                 is_version_recorded(&sent, ack) && version >= self.rows.get_row(handle)?.version;
             (is_covered || !is_version_recorded(&row, ack)).then_some(handle)
         });
-        handles.collect()
+        let mut handles = Vec::from_iter(handles);
+        // The node that took `sent` did not know the rows of earlier epochs, and has reported their id as rejected.
+        if matches!(ack, TradeAck::Rejected(_)) && ![CONFLICT, OUTSIDE_WINDOW].contains(&ack) {
+            let get_id = |row: &NewRow| (row.trade.trade_date, row.trade.trade_id);
+            handles.extend(self.rows.iter_variants(id_hash).filter(|handle| {
+                self.rows.get_row(*handle).is_some_and(|it| {
+                    get_id(&it.row) == get_id(&sent)
+                        && (NodeEpoch(1)..version.epoch()).contains(&it.version.epoch())
+                })
+            }));
+        }
+        handles
     }
 
     fn find_matching_row(&mut self, digest: MatchDigest) -> Option<RowHandle> {

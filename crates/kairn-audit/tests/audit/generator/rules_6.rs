@@ -56,6 +56,12 @@ impl Generator {
             self.instruct_recent_row();
         }
         let signer = Principal::Member(member);
+        if let Some((_, terms)) = rows.first().filter(|_| self.rng.random_bool(0.1)) {
+            let instruction =
+                self.draw_item(&[Instruction::Hold, Instruction::Release, Instruction::Cancel]);
+            let counterparty = terms.counterparty;
+            self.send_command(signer, &Command::InstructCounterparty { counterparty, instruction });
+        }
         let mut rows = Vec::from_iter(rows.into_iter().map(|(name, terms)| {
             let trade_id = TradeId::new(name.as_bytes()).unwrap();
             if let Some(&number) = self.numbers.get(&(trade_date, name))

@@ -7,9 +7,9 @@ mod rows;
 mod trade_stream;
 mod unmatched;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
-use kairn_protocol::{BatchId, MemberId, TradeDate, prefetch_value};
+use kairn_protocol::{BatchId, CounterpartyRecord, MemberId, TradeDate, prefetch_value};
 
 pub use self::unmatched::ExpectedMatches;
 use self::unmatched::UnmatchedTrades;
@@ -31,6 +31,8 @@ use crate::{
 pub(super) struct TradeIntake {
     pub agreements: Agreements,
     pub id_records: IdRecords,
+    /// By the member that instructed, and then by counterparty.
+    pub counterparty_records: BTreeMap<MemberId, Arc<BTreeMap<MemberId, CounterpartyRecord>>>,
     pub unmatched: UnmatchedTrades,
     /// By member.
     pub streams: Vec<Arc<TradeStream>>,
@@ -88,6 +90,7 @@ impl TradeIntake {
         writer.write_items(&self.agreements.members)?;
         writer.write_value(&self.agreements.default_limits)?;
         writer.write_items(&self.id_records.0)?;
+        writer.write_items(&self.counterparty_records)?;
         writer.write_items(&self.streams)?;
         self.unmatched.write_snapshot(writer)
     }
@@ -96,6 +99,7 @@ impl TradeIntake {
         Ok(Self {
             agreements: Agreements::new(reader.collect_items::<Arc<_>, _>()?, reader.read_value()?),
             id_records: IdRecords(reader.collect_items::<(_, Arc<_>), _>()?),
+            counterparty_records: reader.collect_items::<(_, Arc<_>), _>()?,
             streams: reader.collect_items::<Arc<_>, _>()?,
             unmatched: UnmatchedTrades::read_snapshot(reader)?,
         })

@@ -1,11 +1,12 @@
 //! Gives each row of a group its final result.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use kairn_protocol::{
-    AgreementMode, BatchId, Capability, Deferral, InstructionRecord, MatchDigest, MemberId,
-    PERMANENT_DATE, RowResult, Side, TradeDate, TradeInstruction, TradeKind, TradeNumber,
-    TradeRecord, TradeRejection, limits::MAX_BATCH_TRADES,
+    AgreementMode, BatchId, Capability, CounterpartyRecord, Deferral, InstructionRecord,
+    MatchDigest, MemberId, PERMANENT_DATE, RequestVersion, RowResult, Side, TradeDate,
+    TradeInstruction, TradeKind, TradeNumber, TradeRecord, TradeRejection,
+    limits::MAX_BATCH_TRADES,
 };
 
 use super::{
@@ -54,6 +55,7 @@ impl TradeIntake {
             changes: Vec::with_capacity(group.count_rows()),
             agreements,
             id_records: &mut self.id_records,
+            counterparty_records: self.counterparty_records.get(&submitter).map(Arc::as_ref),
             unmatched: &mut self.unmatched,
             stream,
             rules,
@@ -84,6 +86,7 @@ impl TradeIntake {
 struct Submission<'a> {
     agreements: SubmitterAgreements<'a>,
     id_records: &'a mut IdRecords,
+    counterparty_records: Option<&'a BTreeMap<MemberId, CounterpartyRecord>>,
     unmatched: &'a mut UnmatchedTrades,
     stream: &'a mut TradeStream,
     rules: GroupRules<'a>,
@@ -138,7 +141,7 @@ impl Submission<'_> {
             }
             Some(own) => {
                 if !row.ignores_conflict && is_party(&own, row.terms.counterparty) {
-                    self.instruct_trade(row, own.number, TradeInstruction::Dispute);
+                    self.instruct_trade(own.number, TradeInstruction::Dispute, row.version);
                 }
                 Err(TradeRejection::ConflictingTerms)
             }
@@ -172,8 +175,8 @@ impl Submission<'_> {
     #[inline(always)]
     fn repeat_trade(&mut self, row: &RowTerms, number: TradeNumber) -> RowResult {
         // The hold comes first, so that the match cannot make the trade eligible.
-        if row.is_held {
-            self.instruct_trade(row, number, TradeInstruction::Hold);
+        if let Some(version) = self.find_hold_version(row) {
+            self.instruct_trade(number, TradeInstruction::Hold, version);
         }
         let party = self.rules.submitter;
         let trade = row.terms.to_trade(party, number);
@@ -191,13 +194,27 @@ impl Submission<'_> {
         RowResult::Duplicate(number)
     }
 
+    #[inline(always)]
+    fn find_counterparty_record(&self, row: &RowTerms) -> Option<&CounterpartyRecord> {
+        self.counterparty_records?.get(&row.terms.counterparty)
+    }
+
+    /// Returns the version under which the row holds its trade, if it does.
+    #[inline(always)]
+    fn find_hold_version(&self, row: &RowTerms) -> Option<RequestVersion> {
+        let record = self.find_counterparty_record(row);
+        record
+            .and_then(|it| it.find_hold_version(row.version))
+            .or(row.is_held.then_some(row.version))
+    }
+
     fn instruct_trade(
         &mut self,
-        row: &RowTerms,
         number: TradeNumber,
         instruction: TradeInstruction,
+        version: RequestVersion,
     ) {
-        let (party, version) = (self.rules.submitter, row.version);
+        let party = self.rules.submitter;
         self.changes.extend(self.unmatched.hand_over_trade(number, party));
         self.changes.push(BookChange::Instruct(PartyInstruction {
             number,
@@ -221,7 +238,9 @@ impl Submission<'_> {
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
         let own_record = self.id_records.get_record(submitter, id);
         let other_record = self.id_records.get_record(counterparty, id);
-        if own_record.is_some_and(|record| record.instructions.is_cancel_requested()) {
+        if own_record.is_some_and(|record| record.instructions.is_cancel_requested())
+            || self.find_counterparty_record(row).is_some_and(|it| it.is_withdrawing(row.version))
+        {
             return Err(TradeRejection::Withdrawn);
         }
         if !row.ignores_conflict && is_padded(&row.trade_id) {
@@ -366,14 +385,15 @@ impl Submission<'_> {
         let id = (self.trade_date, self.index.get_trade_key(row.lookup_index));
         let parties = [submitted.trade.buyer, submitted.trade.seller];
         let has_record = |party| self.id_records.get_record(party, id).is_some();
-        if !(has_record(parties[0]) || has_record(parties[1]) || row.is_held) {
+        let hold_version = self.find_hold_version(row);
+        if !(has_record(parties[0]) || has_record(parties[1]) || hold_version.is_some()) {
             return None;
         }
         let records = parties.map(|party| self.id_records.remove_record(party, id));
         let mut records =
             records.map(|it| it.map_or_else(InstructionRecord::default, |it| it.instructions));
-        if row.is_held {
-            records[row.terms.side as usize].apply_instruction(TradeInstruction::Hold, row.version);
+        if let Some(version) = hold_version {
+            records[row.terms.side as usize].apply_instruction(TradeInstruction::Hold, version);
         }
         Some(Box::new(records))
     }

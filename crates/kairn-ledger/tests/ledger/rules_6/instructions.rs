@@ -201,3 +201,40 @@ fn id_finds_only_the_signers_trade_and_nothing_on_the_date_of_request_keys() {
         );
     }
 }
+
+#[test]
+fn instruction_for_a_counterparty_covers_only_the_rows_of_earlier_node_epochs() {
+    use super::dates::{PURCHASE, SALE};
+    let mut market = Market::new(2, AgreementMode::Matched).fund_members();
+    let old_version = RequestVersion::new(market.claim_epoch(ALICE), 9);
+    let epoch = market.claim_epoch(ALICE);
+    let instruct = |market: &mut Market, counter, instruction| {
+        let command = Command::InstructCounterparty { counterparty: BOB, instruction };
+        market.send(ALICE, RequestVersion::new(epoch, counter).0, command);
+        restart_ledger(&mut market.ledger);
+    };
+    // Returns whether the trade settles, or its row's rejection.
+    let settle_row = |market: &mut Market, trade_id, version| {
+        let row = TermsRow { version, ..build_row(trade_id, PURCHASE) };
+        let number = match market.submit_row(ALICE, row) {
+            RowResult::Accepted { number, .. } | RowResult::Duplicate(number) => number,
+            result => return Err(result),
+        };
+        market.submit_row(BOB, build_row(trade_id, SALE));
+        market.run_batch();
+        Ok(market.is_settled(number))
+    };
+    instruct(&mut market, 2, Instruction::Hold);
+    instruct(&mut market, 1, Instruction::Release);
+    assert_eq!(settle_row(&mut market, "HELD", old_version), Ok(false));
+    assert_eq!(settle_row(&mut market, "SAME EPOCH", RequestVersion::new(epoch, 1)), Ok(true));
+    instruct(&mut market, 3, Instruction::Release);
+    assert_eq!(settle_row(&mut market, "RELEASED", old_version), Ok(true));
+
+    instruct(&mut market, 4, Instruction::Cancel);
+    let withdrawn = Err(RowResult::Rejected(TradeRejection::Withdrawn));
+    assert_eq!(settle_row(&mut market, "CANCELLED", old_version), withdrawn);
+    assert_eq!(settle_row(&mut market, "CANCELLED", RequestVersion::new(epoch, 5)), Ok(true));
+    market.add_trade(BOB, "MATCH", SALE);
+    assert_eq!(settle_row(&mut market, "MATCH", old_version), Ok(false));
+}
