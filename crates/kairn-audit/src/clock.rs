@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{Capability, Genesis, PERMANENT_DATE, Parameters, Rules, TradeDate};
+use kairn_protocol::{
+    Capability, Genesis, PERMANENT_DATE, Parameters, Rules, TradeDate,
+    limits::MAX_INDEXED_SETTLEMENT_DAYS,
+};
 
 /// From rules 5, a date keeps its ids for batch intervals of this sum after it could have lost them.
 const DROP_DELAY_MS: u64 = 21_600_000;
@@ -17,6 +20,8 @@ pub(crate) struct Clock {
     pub(crate) index_floor: TradeDate,
     /// The dates from `index_floor` on that have an accepted trade.
     pub(crate) traded_dates: BTreeSet<TradeDate>,
+    /// Each trade date from `index_floor` on, with each settlement date that counts for the retention of its ids.
+    settlement_dates: BTreeSet<(TradeDate, TradeDate)>,
     /// Whether a `RewindClock` has applied since the last `Freeze`.
     pub(crate) is_rewind_due: bool,
     /// The newest date that each of the latest freezes could have dropped, and the sum of their intervals.
@@ -36,6 +41,7 @@ impl Clock {
                 retention_floor
             },
             traded_dates: BTreeSet::new(),
+            settlement_dates: BTreeSet::new(),
             is_rewind_due: false,
             delayed_drop: None,
         }
@@ -59,7 +65,7 @@ impl Clock {
             + 1
             + usize::from(rules.has(Capability::DelayedIdExpiry));
         let mut excess_dates = self.traded_dates.iter().rev().skip(kept_count).copied();
-        let mut dropped = excess_dates.find(|date| *date < self.retention_floor);
+        let mut dropped = excess_dates.find(|date| self.is_date_expired(*date));
         if rules.has(Capability::DelayedIdExpiry) {
             self.delayed_drop = dropped.map(|date| {
                 let (earlier_date, delay_ms) = self.delayed_drop.unwrap_or((date, 0));
@@ -74,6 +80,24 @@ impl Clock {
             self.index_floor = self.index_floor.max(TradeDate(dropped.0 + 1));
         }
         self.traded_dates.retain(|date| *date >= self.index_floor);
+        self.settlement_dates.retain(|(date, _)| *date >= self.index_floor);
+    }
+
+    /// Takes the dates of an accepted trade.
+    pub(crate) fn record_settlement_date(
+        &mut self,
+        trade_date: TradeDate,
+        settlement_date: TradeDate,
+    ) {
+        if settlement_date.0 <= trade_date.0.saturating_add(MAX_INDEXED_SETTLEMENT_DAYS) {
+            self.settlement_dates.insert((trade_date, settlement_date));
+        }
+    }
+
+    /// Returns whether `date`, and the settlement dates of its own and all earlier trades, are before the window.
+    fn is_date_expired(&self, date: TradeDate) -> bool {
+        let mut earlier = self.settlement_dates.iter().take_while(|it| it.0 <= date);
+        date < self.retention_floor && earlier.all(|it| it.1 < self.retention_floor)
     }
 
     pub(crate) fn get_date(&self) -> TradeDate {
@@ -87,9 +111,9 @@ impl Clock {
             && self.traded_dates.contains(&date)
     }
 
-    /// Returns whether the ledger looks up ids of `date`. It may be after the window.
+    /// Returns whether the ledger looks up ids of `date`. It may be before or after the window.
     pub(crate) fn is_date_indexed(&self, date: TradeDate) -> bool {
-        (self.retention_floor..PERMANENT_DATE).contains(&date)
+        date < PERMANENT_DATE && !self.is_date_expired(date)
     }
 
     pub(crate) fn is_date_in_window(&self, date: TradeDate) -> bool {

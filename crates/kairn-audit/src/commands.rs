@@ -188,6 +188,7 @@ impl Auditor {
                 let record = self.book.bulk_records.entry((member, counterparty)).or_default();
                 record.apply_instruction(instruction, decoded.version)
             }
+            Command::MatchTrades(items) => self.match_trades(member, items, streams)?,
             Command::SplitTrades(requests) => return self.replay_splits(member, requests, streams),
             Command::InstructTrades(items) => {
                 return self.replay_instruction_items(member, decoded, items, streams, deferred);

@@ -48,9 +48,10 @@ impl Auditor {
             | Command::InstructTrades(_)
             | Command::InstructCounterparty { .. } => Some(Capability::OrderedStreams),
             Command::SetDefaultAgreement(_) => Some(Capability::DefaultAgreement),
-            Command::SetCalendar(_) | Command::ConfirmTime { .. } | Command::SplitTrades(_) => {
-                Some(Capability::BusinessDay)
-            }
+            Command::SetCalendar(_)
+            | Command::ConfirmTime { .. }
+            | Command::SplitTrades(_)
+            | Command::MatchTrades(_) => Some(Capability::BusinessDay),
             Command::DeclareDefault { .. }
             | Command::RemoveMember { .. }
             | Command::Approved(_)
@@ -214,6 +215,7 @@ impl Auditor {
                 counterparty.to_index() < self.accounts.len(),
                 "the counterparty is not a member",
             ),
+            Command::MatchTrades(items) => validate_item_count(items.len()),
             Command::SplitTrades(requests) => self.validate_splits(requests),
             Command::SetDefaultAgreement(limit) => validate_limit(*limit),
             Command::SubmitRows(group) => {

@@ -209,6 +209,9 @@ impl Books {
         let trade = new.trade;
         self.check_new_number(trade.number)?;
         let key = trade.trade_id.compute_key();
+        if trade.optional_terms.as_ref().is_some_and(|terms| terms.settlement_date.is_some()) {
+            self.collecting.late_candidates.push(self.collecting.trades.get_rows().row_count());
+        }
         self.collecting.trades.push(new);
         self.collecting.key_index.insert_buffered(key, trade.number);
         trade.add_to_hasher(&mut self.collecting.trade_hasher);
@@ -258,6 +261,14 @@ impl Books {
                 if items.len() == outcomes.len() =>
             {
                 return self.apply_instructions(items, outcomes, version);
+            }
+            (Command::MatchTrades(items), _) => {
+                for &(number, digest) in items {
+                    if self.compute_terms_digest(number) == Some(digest) {
+                        self.mark_matched(log_index, number, version);
+                    }
+                }
+                return Ok(());
             }
             (&Command::Revoke { asset }, &Receipt::Revoked { amount }) => {
                 let revoked = AssetAmount { asset, amount };

@@ -1,12 +1,18 @@
 //! The trades that became final when their date was about to leave the ledger's index, or had left it.
+//! A dated trade counts unless the ledger keeps its id for the whole retention window after its finality.
 //! The index has no id of a child, so every split trade and child counts too. The books answer for each until the retention window has passed its finality.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{BatchId, TradeDate, TradeKey, TradeNumber};
+use kairn_protocol::{
+    BatchId, TradeDate, TradeKey, TradeNumber, limits::MAX_INDEXED_SETTLEMENT_DAYS,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{BookedTrade, Books, Rows, TradeOutcome, key_index::KeyIndex, outcomes::Outcomes};
+use crate::{
+    BookedTrade, Books, Rows, TradeOutcome, key_index::KeyIndex, outcomes::Outcomes,
+    trade_table::TradeTable,
+};
 
 /// A trade is late if the ledger keeps its id for at most this many days after the date of its finality.
 const MAX_REMAINING_DAYS: u16 = 1;
@@ -84,6 +90,19 @@ impl Books {
     ) {
         let retention_days = self.checkpoint.extension.settings.retention_days;
         let min_age_days = retention_days.saturating_sub(MAX_REMAINING_DAYS).max(1);
+        let is_late = |table: &TradeTable, index, min_age_days: Option<u16>| {
+            let (rows, trade_date) = (table.get_rows(), table.get_trade_date(index));
+            rows.is_child(index)
+                || match rows.get_settlement_date(index) {
+                    Some(due) => {
+                        due < date
+                            || due.0.saturating_sub(trade_date.0) > MAX_INDEXED_SETTLEMENT_DAYS
+                    }
+                    None => {
+                        min_age_days.is_some_and(|min| date.0.saturating_sub(trade_date.0) >= min)
+                    }
+                }
+        };
         let mut batch = LateBatch { date, ..LateBatch::default() };
         for (table, index, outcome) in self.iter_earlier_outcomes(outcomes) {
             let state = match outcome {
@@ -94,18 +113,17 @@ impl Books {
                 }
                 TradeOutcome::Cancelled => FinalState::Cancelled,
             };
-            if date.0.saturating_sub(table.get_trade_date(index).0) >= min_age_days
-                || state == FinalState::Split
-                || table.get_rows().is_child(index)
-            {
+            if state == FinalState::Split || is_late(table, index, Some(min_age_days)) {
                 batch.rows.copy_row(table.get_rows(), index);
                 batch.states.push(state);
             }
         }
         let period = &self.frozen[0].period;
-        for index in &period.child_indexes {
-            if outcomes.new_rolled.binary_search_by_key(index, |it| it.0).is_err() {
-                batch.rows.copy_row(period.trades.get_rows(), *index);
+        for &index in &period.late_candidates {
+            if is_late(&period.trades, index, None)
+                && outcomes.new_rolled.binary_search_by_key(&index, |it| it.0).is_err()
+            {
+                batch.rows.copy_row(period.trades.get_rows(), index);
                 batch.states.push(FinalState::Settled);
             }
         }

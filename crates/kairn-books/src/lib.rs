@@ -103,8 +103,8 @@ struct Period {
     trade_hasher: BlockHasher,
     net: Net,
     changes: Vec<AccountChange>,
-    /// The indexes of the children in `trades`.
-    child_indexes: Vec<usize>,
+    /// The indexes of the children and the dated trades in `trades`.
+    late_candidates: Vec<usize>,
 }
 
 impl Period {

@@ -43,7 +43,7 @@ impl Books {
         for trade in &children {
             self.check_new_number(trade.number)?;
             let period = &mut self.collecting;
-            period.child_indexes.push(period.trades.get_rows().row_count());
+            period.late_candidates.push(period.trades.get_rows().row_count());
             period.trades.push(&NewTrade { trade, match_state, version, root: Some(root) });
             period.key_index.insert(key, trade.number);
             period.net.add_trade(&trade.terms);

@@ -251,6 +251,7 @@ pub(crate) enum Request {
         hand_overs: Vec<BookChange>,
         items: Vec<RoutedInstruction>,
     },
+    MatchTrades(Vec<BookChange>),
     /// The items have two numbers each, from `first_number` on.
     SplitTrades {
         party: MemberId,

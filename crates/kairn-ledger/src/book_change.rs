@@ -50,6 +50,12 @@ pub(crate) enum BookChange {
         /// Present for a row with `after`, whose hash in the index is too short to trust.
         digest: Option<TermsDigest>,
     },
+    /// One item of [`kairn_protocol::Command::MatchTrades`].
+    Match {
+        number: TradeNumber,
+        party: MemberId,
+        digest: TermsDigest,
+    },
     Instruct(PartyInstruction),
     /// `successor` has just been handed over, and names `predecessor` in `after`.
     Link {

@@ -8,8 +8,8 @@ pub use self::signed::{CommandFields, PayloadParts, RequestKey, SignedCommand};
 use crate::{
     ApprovedCommand, AssetAction, AssetId, AuditorId, BatchId, CalendarDay, Capability, Digest,
     GatewayId, GatewayInfo, Instruction, IssuerId, MemberId, NodeId, Parameters, PublicKey, Quorum,
-    ReplicaId, ReplicaInfo, RowGroup, SplitRequest, TradeDate, TradeGroup, TradeInstruction,
-    TradeKey, TradeNumber, TradeReference,
+    ReplicaId, ReplicaInfo, RowGroup, SplitRequest, TermsDigest, TradeDate, TradeGroup,
+    TradeInstruction, TradeKey, TradeNumber, TradeReference,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -151,6 +151,9 @@ pub enum Command {
     ServiceAssets { action: AssetAction, assets: Vec<AssetId> },
     /// Member, from rules 6: updates its [`crate::CounterpartyRecord`]. It changes no accepted trade.
     InstructCounterparty { counterparty: MemberId, instruction: Instruction },
+    /// Member, from rules 6: matches each pending trade that waits for the signer and has these terms, whatever its
+    /// trade date. It skips every other item, and does not apply to the descendants of a split trade.
+    MatchTrades(Vec<(TradeNumber, TermsDigest)>),
 }
 
 impl Command {
@@ -178,9 +181,10 @@ impl Command {
                 Capability::OrderedStreams
             }
             Self::SetDefaultAgreement(_) => Capability::DefaultAgreement,
-            Self::SetCalendar(_) | Self::ConfirmTime { .. } | Self::SplitTrades(_) => {
-                Capability::BusinessDay
-            }
+            Self::SetCalendar(_)
+            | Self::ConfirmTime { .. }
+            | Self::SplitTrades(_)
+            | Self::MatchTrades(_) => Capability::BusinessDay,
             Self::DeclareDefault { .. }
             | Self::RemoveMember { .. }
             | Self::Approved(_)

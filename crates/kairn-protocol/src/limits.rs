@@ -41,6 +41,9 @@ pub const MAX_REPORTED_BATCHES: usize = 64;
 pub const MAX_CALENDAR_DAYS: usize = 3660;
 /// The most days from a trade date to its settlement date.
 pub const MAX_SETTLEMENT_DAYS: u16 = 1100;
+/// The ledger counts the retention of an id from a settlement date up to this many days after the trade date, such as
+/// T+2 over Easter. Its index drops whole trade dates, so the parties' books keep the id of a longer trade.
+pub const MAX_INDEXED_SETTLEMENT_DAYS: u16 = 5;
 /// The most splits of one submitted trade and its descendants.
 pub const MAX_SPLITS: u16 = 100;
 /// The most keys in the operator's quorum.

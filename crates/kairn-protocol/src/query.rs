@@ -189,7 +189,7 @@ pub struct NetworkView {
     pub epochs: Vec<HistoryEpoch>,
     /// The ledger's clock, as a Unix time.
     pub time_ms: u64,
-    /// The oldest accepted trade date.
+    /// The oldest trade date whose ids the ledger looks up. Without dated trades, it is the oldest accepted one.
     pub retention_floor: TradeDate,
 }
 

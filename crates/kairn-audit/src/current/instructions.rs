@@ -1,8 +1,8 @@
 //! Holds, releases, disputes, cancellations and matches of the trades in the book.
 
 use kairn_protocol::{
-    Event, Instruction, InstructionOutcome, MemberId, Outcome, Receipt, RequestVersion, Trade,
-    TradeInstruction, TradeNumber, TradeReference,
+    Event, Instruction, InstructionOutcome, MemberId, Outcome, Receipt, RequestVersion,
+    TermsDigest, Trade, TradeInstruction, TradeNumber, TradeReference,
 };
 
 use super::book::{BookTrade, TradeState};
@@ -262,6 +262,26 @@ impl Auditor {
         notices.match_changes.extend(told.iter().map(|member| (*member, number)));
         self.trace
             .record_trade(self.log_position.0, number, || TradeStep::MatchChanged { is_matched });
+    }
+
+    /// Replays a `MatchTrades` of `party`.
+    pub(crate) fn match_trades(
+        &mut self,
+        party: MemberId,
+        items: &[(TradeNumber, TermsDigest)],
+        streams: &mut Streams,
+    ) -> Check {
+        let mut notices = Notices::default();
+        for &(number, digest) in items {
+            if let Some(entry) = self.book.trades.get(&number)
+                && entry.is_unmatched
+                && entry.get_agreement().1 == party
+                && entry.compute_terms_digest() == digest
+            {
+                self.set_matched(number, true, &get_parties(&entry.trade), &mut notices);
+            }
+        }
+        notices.expect_events(true, streams)
     }
 
     /// Replays a `RequireMatch` of `party`.

@@ -195,26 +195,26 @@ impl Auditor {
         let SubmittedRow { submitter, id: id @ (date, key), fields, .. } = *row;
         let (origin, counterparty) =
             (self.build_row_origin(submitter, row.index), fields.terms.counterparty);
-        let is_future = !self.clock.is_date_in_window(date);
+        let is_outside = !self.clock.is_date_in_window(date);
         if !self.clock.is_date_indexed(date) {
             return (OUTSIDE_WINDOW, None);
         }
-        // A row with a date after the window counts only if it names a trade of its submitter.
-        if is_future && actual == OUTSIDE_WINDOW {
+        // A row with a date outside the window counts only if it names a trade of its submitter.
+        if is_outside && actual == OUTSIDE_WINDOW {
             return (actual, Some(Claim::from_existence(key, false, origin)));
         }
         let optional_terms = row.get_optional_terms();
         let kind = optional_terms.map_or(TradeKind::Dvp, |terms| terms.kind);
         let defect = self.find_terms_defect(submitter, &fields.terms, kind);
         if let Some(defect) = defect.or_else(|| find_date_defect(date, optional_terms?)) {
-            let claim = is_future.then(|| Claim::from_existence(key, true, origin));
+            let claim = is_outside.then(|| Claim::from_existence(key, true, origin));
             return (RowResult::Rejected(defect), claim);
         }
 
         let [own_record, other_record] = [submitter, counterparty]
             .map(|party| self.book.id_records.get(&party).and_then(|records| records.get(&id)));
         let is_distribution = row.trade_id.find_distribution_isin().is_some();
-        let rejection = is_future.then_some(TradeRejection::DateOutsideWindow);
+        let rejection = is_outside.then_some(TradeRejection::DateOutsideWindow);
         let rejection = rejection.or_else(|| {
             self.book.servicing.find_rejection(submitter, &row.trade_id, (&fields.terms, kind))
         });
@@ -379,6 +379,9 @@ impl Auditor {
             self.accounts[party.to_index()].trade_hasher.add_optional_terms(&optional_terms);
         }
         self.clock.traded_dates.insert(trade_date);
+        if let Some(settlement_date) = optional_terms.settlement_date {
+            self.clock.record_settlement_date(trade_date, settlement_date);
+        }
         self.summary.accepted += 1;
         if is_unmatched {
             self.trace.record_trade(self.log_position.0, number, || TradeStep::MatchChanged {

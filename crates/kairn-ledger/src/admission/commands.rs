@@ -183,12 +183,12 @@ impl Admission {
             Command::InstructTrades(items) => {
                 check_item_count(items.len())?;
                 let origin = (member, version.unwrap_or(RequestVersion(sequence)));
-                let accepted_dates = self.get_accepted_dates();
+                let dates = self.get_date_window();
                 let (hand_overs, items) = self.get_intake_mut().route_instructions(
                     origin,
                     &items,
                     (index, &id_lookups),
-                    accepted_dates,
+                    &dates,
                 );
                 Request::InstructTrades { hand_overs, items }
             }
@@ -199,6 +199,10 @@ impl Admission {
                 let record = Arc::make_mut(records).entry(counterparty).or_default();
                 record.apply_instruction(instruction, version);
                 return Ok(decide_done(Effect::None));
+            }
+            Command::MatchTrades(items) => {
+                check_item_count(items.len())?;
+                Request::MatchTrades(self.get_intake_mut().route_matches(member, &items))
             }
             Command::SplitTrades(items) => {
                 check_item_count(items.len())?;

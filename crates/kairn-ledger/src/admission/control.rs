@@ -213,7 +213,8 @@ impl Admission {
         let extra_date_count = if rules.has(Capability::DelayedIdExpiry) { 2 } else { 1 };
         let mut displaced =
             newest_first.skip(usize::from(parameters.retention_days) + extra_date_count);
-        let last_dropped = displaced.find(|date| *date < self.pipeline.retention_floor);
+        let lookup_floor = self.get_lookup_floor();
+        let last_dropped = displaced.find(|date| *date < lookup_floor);
         let mut next_floor = last_dropped.map(|date| TradeDate(date.0 + 1));
         if rules.has(Capability::DelayedIdExpiry) {
             next_floor = self.delay_index_expiry(next_floor, parameters.batch_interval_ms);

@@ -146,7 +146,7 @@ impl Admission {
         let first_number = self.get_next_trade_number();
         let rules = GroupRules {
             submitter,
-            accepted_dates: self.get_accepted_dates(),
+            dates: self.get_date_window(),
             requires_match: self.is_recovering(submitter),
             first_number,
             directory: &self.directory,

@@ -36,7 +36,7 @@ use self::{
     nodes::MemberNode,
     order::{CommandOrder, check_version},
     signers::{Signers, StoredResult},
-    terms::compute_accepted_dates,
+    terms::{DateWindow, compute_accepted_dates},
 };
 use crate::{
     Directory, InvalidGenesis,
@@ -309,6 +309,10 @@ impl Admission {
         compute_accepted_dates(self.retention_floor(), self.get_date())
     }
 
+    fn get_date_window(&self) -> DateWindow {
+        DateWindow { accepted: self.get_accepted_dates(), lookup_floor: self.get_lookup_floor() }
+    }
+
     fn get_next_trade_number(&self) -> TradeNumber {
         TradeNumber::new(
             self.pipeline.state.collecting_batch(),
@@ -386,7 +390,7 @@ impl Admission {
             is_paused: self.is_paused(),
             epochs: self.history.epochs.clone(),
             time_ms: self.time_ms(),
-            retention_floor: self.retention_floor(),
+            retention_floor: self.get_lookup_floor(),
         }
     }
 
@@ -425,6 +429,14 @@ impl Admission {
     /// Returns the oldest accepted trade date.
     pub fn retention_floor(&self) -> TradeDate {
         self.pipeline.retention_floor
+    }
+
+    /// Returns the oldest trade date whose ids are looked up: the retention floor, or an earlier date with a trade whose
+    /// settlement date is not below that. See [`kairn_protocol::limits::MAX_INDEXED_SETTLEMENT_DAYS`].
+    pub fn get_lookup_floor(&self) -> TradeDate {
+        let floor = self.retention_floor();
+        let mut dates = self.intake.iter().flat_map(|it| it.settlement_dates.range(..floor));
+        dates.find(|(_, settlement_date)| **settlement_date >= floor).map_or(floor, |it| *it.0)
     }
 
     /// Returns the oldest date that the trade-id index must keep. It may drop older ones at any time.

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kairn_protocol::{
-    AssetId, Capability, MemberId, OptionalTerms, Trade, TradeDate, TradeId, TradeKey, TradeKind,
-    TradeRecord, TradeRejection, TradeTerms,
+    AssetId, Capability, MemberId, OptionalTerms, PERMANENT_DATE, Trade, TradeDate, TradeId,
+    TradeKey, TradeKind, TradeRecord, TradeRejection, TradeTerms,
     limits::{MAX_AMOUNT, MAX_SETTLEMENT_DAYS},
 };
 
@@ -20,6 +20,23 @@ pub(super) fn compute_accepted_dates(
     current_date: TradeDate,
 ) -> RangeInclusive<TradeDate> {
     retention_floor..=TradeDate(current_date.0.saturating_add(1))
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct DateWindow {
+    /// The trade dates that a new trade may have.
+    pub accepted: RangeInclusive<TradeDate>,
+    /// See [`crate::Admission::get_lookup_floor`].
+    pub lookup_floor: TradeDate,
+}
+
+impl DateWindow {
+    /// Returns whether the index's records of `date` count. Replicas drop expired dates at different times, and a clock
+    /// that was ahead may have admitted trades with a date after the accepted ones.
+    #[inline(always)]
+    pub fn is_indexed(&self, date: TradeDate) -> bool {
+        (self.lookup_floor..PERMANENT_DATE).contains(&date)
+    }
 }
 
 #[inline(always)]

@@ -1,15 +1,13 @@
 //! Finds the trades that instructions name, and records those for ids that are not accepted.
 
-use std::ops::RangeInclusive;
-
 use kairn_protocol::{
-    InstructionOutcome, MemberId, PERMANENT_DATE, RequestVersion, SplitRequest, TradeDate,
-    TradeInstruction, TradeKey, TradeReference,
+    InstructionOutcome, MemberId, RequestVersion, SplitRequest, TermsDigest, TradeDate,
+    TradeInstruction, TradeKey, TradeNumber, TradeReference,
 };
 
 use super::TradeIntake;
 use crate::{
-    admission::entry_index::EntryIndex,
+    admission::{entry_index::EntryIndex, terms::DateWindow},
     admitted::RoutedInstruction,
     book_change::{BookChange, PartyInstruction},
 };
@@ -21,7 +19,7 @@ impl TradeIntake {
         (party, version): (MemberId, RequestVersion),
         items: &[(TradeReference, TradeInstruction)],
         (index, lookup_indexes): (&EntryIndex, &[u32]),
-        accepted_dates: RangeInclusive<TradeDate>,
+        dates: &DateWindow,
     ) -> (Vec<BookChange>, Vec<RoutedInstruction>) {
         let (mut hand_overs, mut lookup_indexes) = (Vec::new(), lookup_indexes.iter());
         let routed = items.iter().map(|&(reference, instruction)| {
@@ -29,12 +27,12 @@ impl TradeIntake {
                 TradeReference::Number(number) => number,
                 TradeReference::Id(date, _) => {
                     let lookup_index = *lookup_indexes.next().expect("each id has a lookup");
-                    // Replicas drop expired dates at different times, so none may use a match from one.
-                    let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&date);
-                    let record = is_indexed.then(|| index.find_member_trade(lookup_index, party));
+                    let record = dates
+                        .is_indexed(date)
+                        .then(|| index.find_member_trade(lookup_index, party));
                     match record.flatten() {
                         Some(record) => record.number,
-                        None if !accepted_dates.contains(&date) => {
+                        None if !dates.accepted.contains(&date) => {
                             return RoutedInstruction::Decided(
                                 InstructionOutcome::DateOutsideWindow,
                             );
@@ -55,6 +53,21 @@ impl TradeIntake {
         });
         let routed = routed.collect();
         (hand_overs, routed)
+    }
+
+    /// Only `Settlement` can compare a [`TermsDigest`], so each trade that waits for `party` leaves the table first.
+    pub fn route_matches(
+        &mut self,
+        party: MemberId,
+        items: &[(TradeNumber, TermsDigest)],
+    ) -> Vec<BookChange> {
+        let mut changes = Vec::with_capacity(items.len());
+        for &(number, digest) in items {
+            changes.extend(self.unmatched.hand_over_trade(number, party));
+            self.unmatched.match_trade(number, party, |_| true);
+            changes.push(BookChange::Match { number, party, digest });
+        }
+        changes
     }
 
     /// Lets `Settlement` tell an unmatched trade that `party` splits from one that does not exist.

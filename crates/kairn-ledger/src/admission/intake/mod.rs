@@ -34,6 +34,8 @@ pub(super) struct TradeIntake {
     /// By the member that instructed, and then by counterparty.
     pub counterparty_records: BTreeMap<MemberId, Arc<BTreeMap<MemberId, CounterpartyRecord>>>,
     pub unmatched: UnmatchedTrades,
+    /// By trade date: the latest settlement date that extends the retention of its ids.
+    pub settlement_dates: BTreeMap<TradeDate, TradeDate>,
     /// By member.
     pub streams: Vec<Arc<TradeStream>>,
 }
@@ -82,6 +84,7 @@ impl TradeIntake {
     ) -> Vec<BookChange> {
         self.agreements.reset_batch_counts();
         self.id_records.remove_dates_before(index_floor);
+        self.settlement_dates.retain(|trade_date, _| *trade_date >= index_floor);
         self.unmatched.hand_over_old_trades(batch_id, time_ms)
     }
 
@@ -91,6 +94,7 @@ impl TradeIntake {
         writer.write_value(&self.agreements.default_limits)?;
         writer.write_items(&self.id_records.0)?;
         writer.write_items(&self.counterparty_records)?;
+        writer.write_value(&self.settlement_dates)?;
         writer.write_items(&self.streams)?;
         self.unmatched.write_snapshot(writer)
     }
@@ -100,6 +104,7 @@ impl TradeIntake {
             agreements: Agreements::new(reader.collect_items::<Arc<_>, _>()?, reader.read_value()?),
             id_records: IdRecords(reader.collect_items::<(_, Arc<_>), _>()?),
             counterparty_records: reader.collect_items::<(_, Arc<_>), _>()?,
+            settlement_dates: reader.read_value()?,
             streams: reader.collect_items::<Arc<_>, _>()?,
             unmatched: UnmatchedTrades::read_snapshot(reader)?,
         })

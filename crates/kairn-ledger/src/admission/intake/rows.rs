@@ -1,12 +1,12 @@
 //! Gives each row of a group its final result.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
     AgreementMode, BatchId, Capability, CounterpartyRecord, Deferral, InstructionRecord,
-    MatchDigest, MemberId, PERMANENT_DATE, RequestVersion, RowResult, Side, TradeDate,
-    TradeInstruction, TradeKind, TradeNumber, TradeRecord, TradeRejection,
-    limits::MAX_BATCH_TRADES,
+    MatchDigest, MemberId, RequestVersion, RowResult, Side, TradeDate, TradeInstruction, TradeKind,
+    TradeNumber, TradeRecord, TradeRejection,
+    limits::{MAX_BATCH_TRADES, MAX_INDEXED_SETTLEMENT_DAYS},
 };
 
 use super::{
@@ -18,7 +18,10 @@ use crate::{
     Directory,
     admission::{
         entry_index::EntryIndex,
-        terms::{PAIR_QUOTA_DIVISOR, check_optional_terms, check_terms, create_record, is_padded},
+        terms::{
+            DateWindow, PAIR_QUOTA_DIVISOR, check_optional_terms, check_terms, create_record,
+            is_padded,
+        },
     },
     admitted::AdmittedRows,
     book_change::{BookChange, PartyInstruction, PartyRecords, SubmittedTrade},
@@ -30,7 +33,7 @@ use crate::{
 pub(in crate::admission) struct GroupRules<'a> {
     pub directory: &'a Directory,
     pub submitter: MemberId,
-    pub accepted_dates: RangeInclusive<TradeDate>,
+    pub dates: DateWindow,
     /// Whether a trusted agreement counts as a matched one, as after a loss of data.
     pub requires_match: bool,
     pub first_number: TradeNumber,
@@ -50,6 +53,7 @@ impl TradeIntake {
         let agreements = self.agreements.borrow_submitter(submitter);
         let mut submission = Submission {
             trade_date: group.trade_date,
+            settlement_date: group.trade_date,
             batch_id: first_number.batch_id(),
             next_index: first_number.index_in_batch(),
             changes: Vec::with_capacity(group.count_rows()),
@@ -76,6 +80,10 @@ impl TradeIntake {
                 RowContent::InvalidId => RowResult::Rejected(TradeRejection::InvalidTradeId),
             });
         }
+        if submission.settlement_date > group.trade_date {
+            let latest = self.settlement_dates.entry(group.trade_date).or_default();
+            *latest = submission.settlement_date.max(*latest);
+        }
         let mut changes = submission.changes;
         self.unmatched.hand_over_excess(&mut changes);
         let needs_books = results.iter().any(AdmittedRows::needs_books);
@@ -92,6 +100,8 @@ struct Submission<'a> {
     rules: GroupRules<'a>,
     index: &'a mut EntryIndex,
     trade_date: TradeDate,
+    /// The latest date from which the retention of an accepted row's id counts.
+    settlement_date: TradeDate,
     batch_id: BatchId,
     /// The next trade's index in the collecting batch.
     next_index: u32,
@@ -113,13 +123,12 @@ impl Submission<'_> {
 
     #[inline(always)]
     fn admit_terms(&mut self, row: &RowTerms) -> Result<RowResult, TradeRejection> {
-        let GroupRules { directory, submitter, ref accepted_dates, .. } = self.rules;
-        let date_check = match accepted_dates.contains(&self.trade_date) {
+        let GroupRules { directory, submitter, ref dates, .. } = self.rules;
+        let date_check = match dates.accepted.contains(&self.trade_date) {
             true => Ok(()),
             false => Err(TradeRejection::DateOutsideWindow),
         };
-        // A clock that was ahead may have admitted trades with a date after the window.
-        let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&self.trade_date);
+        let is_indexed = dates.is_indexed(self.trade_date);
         let own_trade =
             self.index.find_member_trade(row.lookup_index, submitter).filter(|_| is_indexed);
         if own_trade.is_none() {
@@ -327,10 +336,10 @@ impl Submission<'_> {
     #[inline(always)]
     fn find_predecessor(&self, row: &RowTerms) -> Result<Option<TradeNumber>, TradeRejection> {
         let Some((date, lookup_index)) = row.get_predecessor() else { return Ok(None) };
-        let GroupRules { directory, submitter, ref accepted_dates, .. } = self.rules;
-        // Replicas drop expired dates at different times, and earlier rules remember no cancellation.
-        let is_indexed = (*accepted_dates.start()..PERMANENT_DATE).contains(&date);
-        let record = is_indexed.then(|| self.index.find_member_trade(lookup_index, submitter));
+        let GroupRules { directory, submitter, ref dates, .. } = self.rules;
+        let record =
+            dates.is_indexed(date).then(|| self.index.find_member_trade(lookup_index, submitter));
+        // Earlier rules remember no cancellation.
         let record = record.flatten().filter(|record| {
             is_party(record, row.terms.counterparty)
                 && directory
@@ -350,6 +359,11 @@ impl Submission<'_> {
         let (submitter, number) =
             (self.rules.submitter, TradeNumber::new(self.batch_id, self.next_index));
         self.next_index += 1;
+        if let Some(date) = row.optional_terms.as_ref().and_then(|terms| terms.settlement_date)
+            && date.0 - self.trade_date.0 <= MAX_INDEXED_SETTLEMENT_DAYS
+        {
+            self.settlement_date = self.settlement_date.max(date);
+        }
         self.agreements.add_trade(row.terms.counterparty, row.terms.amount);
         self.index.insert_trade(row.lookup_index, self.create_record(row, number));
 

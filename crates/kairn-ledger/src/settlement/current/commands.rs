@@ -216,6 +216,10 @@ impl CurrentSettlement {
                 });
                 return Ok(Receipt::InstructionOutcomes(outcomes.collect()));
             }
+            Request::MatchTrades(changes) => {
+                let mut matches = self.apply_changes(changes, notices);
+                notices.extend(build_match_notices(&mut matches, true));
+            }
             Request::SplitTrades { party, hand_overs, items, first_number } => {
                 self.apply_changes(hand_overs, notices);
                 let results =

@@ -174,7 +174,9 @@ impl LegacySettlement {
                 deposits.iter().for_each(|it| self.record_cover_change(it.member, it.asset));
                 return Ok(receipt);
             }
-            Request::InstructTrades { .. } | Request::SplitTrades { .. } => {
+            Request::InstructTrades { .. }
+            | Request::MatchTrades(_)
+            | Request::SplitTrades { .. } => {
                 unreachable!("the request needs rules 6")
             }
             Request::Withdraw(member, withdrawal) => {

@@ -127,3 +127,44 @@ fn opening_nets_all_due_trades_in_one_batch_whatever_the_order_of_their_matches(
     market.advance_to(compute_time_ms(3, 0));
     assert_eq!(market.observer.settled.len(), 600);
 }
+
+#[test]
+fn retention_of_an_id_counts_from_its_settlement_date() {
+    let mut market = Market::new(2, AgreementMode::Matched).fund_members();
+    let parameters = market.ledger.admission().directory().parameters().clone();
+    let last_day = 3 + parameters.retention_days;
+    market.operate(Command::SetParameters(Parameters {
+        max_clock_step_ms: 2 * 86_400_000,
+        ..parameters
+    }));
+    let number = market.add_trade_with_terms(ALICE, "T", (PURCHASE, build_dated_terms(3)));
+    let build_sale = |trade_id| add_terms(build_row(trade_id, SALE), build_dated_terms(3));
+    (1..=last_day).for_each(|day_count| _ = market.advance_to(compute_time_ms(day_count, 12)));
+    restart_ledger(&mut market.ledger);
+
+    let outside = RowResult::Rejected(TradeRejection::DateOutsideWindow);
+    assert_eq!(market.submit_row(BOB, build_sale("NEW")), outside);
+    assert_eq!(market.submit_row(BOB, build_sale("T")), RowResult::Duplicate(number));
+    market.advance_to(compute_time_ms(last_day + 1, 12));
+    assert!(market.is_settled(number));
+    assert_eq!(market.submit_row(BOB, build_sale("T")), outside);
+}
+
+#[test]
+fn match_by_command_needs_the_awaited_party_and_the_exact_terms() {
+    let mut market = Market::new(2, AgreementMode::Matched).fund_members();
+    let terms = build_dated_terms(0);
+    let number = market.add_trade_with_terms(ALICE, "T", (PURCHASE, terms));
+    let trade = PURCHASE.to_trade(ALICE, number);
+    for (party, terms, is_settled) in
+        [(ALICE, Some(&terms), false), (BOB, None, false), (BOB, Some(&terms), true)]
+    {
+        market.send(
+            party,
+            1,
+            Command::MatchTrades(vec![(number, trade.compute_terms_digest(terms))]),
+        );
+        market.run_batch();
+        assert_eq!(market.is_settled(number), is_settled, "{party:?} {terms:?}");
+    }
+}

@@ -57,6 +57,9 @@ impl Book {
                 self.confirm_trade(trade.number, (party, digest), |terms| *terms == trade)
                     .inspect(add_match);
             }
+            BookChange::Match { number, party, digest } => {
+                self.confirm_trade(number, (party, Some(digest)), |_| true).inspect(add_match);
+            }
             BookChange::Link { successor, predecessor } => {
                 self.link_trade(successor, predecessor, notices)
             }

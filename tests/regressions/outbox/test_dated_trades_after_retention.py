@@ -1,20 +1,26 @@
-"""Dated trades whose trade_date leaves the retention window before their settlement_date."""
+"""Dated trades whose trade_date leaves the retention window before their finality does (F441)."""
 
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from known_issue import check_promise, mark_known_issue
 from local_network import check_equal
+from msgspec.structs import replace
 from running_network import LIBFAKETIME
 from test_business_week import BANK, DEALER, build_trade, clock  # noqa: F401
 
 import kairn
+from kairn.events import Settled
 
 pytestmark = [
     pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed"),
     pytest.mark.usefixtures("clock"),
 ]
 SIZES = {"quantity": 10, "amount": 100}
+
+
+def get_settled_date(member):
+    events = member.get_events(0, limit=10_000).events
+    return max((it.business_date for it in events if isinstance(it, Settled)), default=None)
 
 
 @pytest.fixture
@@ -24,11 +30,9 @@ def advance_clock(clock, network):  # noqa: F811
 
     def open_date(date):
         clock.set_time(date, 8)
+        # A node's business_date follows its own clock, which is ahead of the leader's estimate.
         with network.connect_member(BANK) as bank:
-            network.wait_for_check(
-                lambda: check_equal("business_date", bank.get_status().business_date, date)
-            )
-        network.wait_for_batches(2)
+            network.wait_for_check(lambda: check_equal("date", get_settled_date(bank), date))
         network.wait_for_books(BANK, DEALER)
 
     return open_date
@@ -52,14 +56,39 @@ def test_wait_for_parent_reports_a_child_that_was_cancelled_a_week_ago(advance_c
         assert dealer.get_trade("SALE", today).children == [cancelled.trade_id, remainder.trade_id]
 
 
-@mark_known_issue("F441", is_race=True)
-def test_trade_can_be_matched_before_its_settlement_date(advance_clock, network):
+def test_id_stays_known_until_the_retention_window_has_passed_its_finality(advance_clock, network):
     today = datetime.now(UTC).date()
-    forward = build_trade("FORWARD", today, BANK, settlement_date=today + timedelta(8), **SIZES)
+
+    def build_dated_trade(trade_id, day_count):
+        due_date = today + timedelta(day_count)
+        return build_trade(trade_id, today, BANK, settlement_date=due_date, **SIZES)
+
+    def check_known(trade):
+        for member in (bank, dealer):
+            assert member.submit_trade(trade).status == "duplicate"
+            assert member.get_trade(trade.trade_id).status == "settled"
+
+    spot, forward = build_dated_trade("SPOT", 2), build_dated_trade("FORWARD", 9)
+    held = build_dated_trade("HELD", 9)
     with network.connect_member(BANK) as bank, network.connect_member(DEALER) as dealer:
         bank.set_agreements({DEALER: "unlimited"}, mode="matched")
-        dealer.submit_trade(forward)
-        advance_clock(today + timedelta(6))
+        dealer.submit_trades([spot, forward, held])
+        bank.submit_trade(spot)
+        advance_clock(spot.settlement_date)
+        network.wait_for_settlement(spot)
+        advance_clock(spot.settlement_date + timedelta(5))
+        check_known(spot)
+
+        advance_clock(today + timedelta(8))
+        assert bank.submit_trades([spot])[0].status == "rejected"
         assert bank.get_trade("FORWARD", today).pending.awaits_own_submission
-        (result,) = bank.submit_trades([forward])
-    check_promise(result.is_acknowledged, f"the match was rejected: {result.reason}")
+        results = bank.submit_trades([forward, replace(held, hold=True)])
+        assert [result.status for result in results] == ["duplicate", "duplicate"]
+        advance_clock(forward.settlement_date)
+        network.wait_for_settlement(forward)
+        assert bank.get_trade("HELD").pending.wait_reason == "own_hold"
+        bank.release_trade("HELD", today)
+        network.wait_for_settlement(held)
+        advance_clock(forward.settlement_date + timedelta(5))
+        check_known(forward)
+    assert network.run_command("audit")["settled"] == 3
