@@ -8,6 +8,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The design of rules 6](rules-6.md)
 - [The business day](business-day.md)
 - [The business day at the member](business-day-member.md)
+- [The end-of-day sweep](sweep.md)
 - [The operator as m of n keys](quorum.md)
 - [Defaults, and the removal of a member](defaults.md)
 - [Holders of record, an instrument's life, and distributions](asset-servicing.md)

@@ -29,6 +29,7 @@ pub(crate) struct Account {
     pub(crate) is_funding_enabled: bool,
     /// Whether the switch has been off since a loss of data.
     pub(crate) is_recovering: bool,
+    pub(crate) sweep_threshold: Option<u64>,
     /// The member's trades that have rolled.
     pub(crate) backlog: BacklogSummary,
 }
@@ -43,6 +44,7 @@ impl Account {
             is_absent: false,
             is_funding_enabled: true,
             is_recovering: false,
+            sweep_threshold: None,
             backlog: BacklogSummary::default(),
         }
     }

@@ -14,6 +14,8 @@ struct Calendar {
     date: TradeDate,
     current_day: Option<CalendarDay>,
     later_days: VecDeque<CalendarDay>,
+    /// Whether the previous batch was open at or after the cut-off of `current_day`.
+    is_cut_off: bool,
 }
 
 #[derive(Default)]
@@ -43,7 +45,9 @@ impl BusinessTime {
             date: clock_date.max(self.due_date),
             current_day: None,
             later_days: VecDeque::new(),
+            is_cut_off: false,
         });
+        calendar.is_cut_off = false;
         calendar.later_days =
             days.iter().filter(|day| day.date >= calendar.date).copied().collect();
         if let Some(current) = &mut calendar.current_day
@@ -58,6 +62,7 @@ impl BusinessTime {
         &mut self,
         time_ms: u64,
         parameters: &Parameters,
+        has_sweeps: bool,
     ) -> Option<BusinessDay> {
         let is_confirmed =
             time_ms <= self.confirmed_ms.saturating_add(parameters.max_clock_step_ms);
@@ -70,7 +75,8 @@ impl BusinessTime {
             }
             return None;
         };
-        let day = calendar.apply_freeze(time_ms, is_confirmed, parameters.batch_interval_ms);
+        let day =
+            calendar.apply_freeze(time_ms, is_confirmed, parameters.batch_interval_ms, has_sweeps);
         if day.is_open {
             self.due_date = self.due_date.max(day.date);
         }
@@ -79,7 +85,13 @@ impl BusinessTime {
 }
 
 impl Calendar {
-    fn apply_freeze(&mut self, time_ms: u64, is_confirmed: bool, interval_ms: u64) -> BusinessDay {
+    fn apply_freeze(
+        &mut self,
+        time_ms: u64,
+        is_confirmed: bool,
+        interval_ms: u64,
+        has_sweeps: bool,
+    ) -> BusinessDay {
         if self.current_day.is_none() && is_confirmed {
             self.later_days.retain(|day| day.cutoff_ms > time_ms);
             self.current_day = self.later_days.pop_front_if(|day| day.opening_ms <= time_ms);
@@ -88,15 +100,19 @@ impl Calendar {
                 None => self.date.max(TradeDate::from_time_ms(time_ms)),
             };
         }
-        let date = self.date;
+        let (date, was_cut_off) = (self.date, std::mem::take(&mut self.is_cut_off));
         match self.current_day {
             Some(day) if time_ms < day.cutoff_ms => {
                 BusinessDay { date, is_open: true, is_last: false }
             }
             Some(day) if is_confirmed => {
-                (self.current_day, self.date) = (None, TradeDate(date.0.saturating_add(1)));
-                let is_open = time_ms - day.cutoff_ms < interval_ms + MAX_LAST_BATCH_DELAY_MS;
-                BusinessDay { date, is_open, is_last: true }
+                let is_open =
+                    time_ms - day.cutoff_ms < interval_ms + MAX_LAST_BATCH_DELAY_MS && !was_cut_off;
+                self.is_cut_off = is_open && has_sweeps;
+                if !self.is_cut_off {
+                    (self.current_day, self.date) = (None, TradeDate(date.0.saturating_add(1)));
+                }
+                BusinessDay { date, is_open, is_last: !self.is_cut_off }
             }
             _ => BusinessDay { date, is_open: false, is_last: false },
         }

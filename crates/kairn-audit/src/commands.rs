@@ -4,8 +4,8 @@
 //! an unexplained event or a wrong statement.
 
 use kairn_protocol::{
-    Agreement, AgreementLimit, AuditorId, Capability, Command, Event, IssuerId, MemberAdmission,
-    MemberId, Outcome, Principal, Receipt, StreamId, extend_movements_digest,
+    Agreement, AgreementLimit, AssetAmount, AuditorId, Capability, Command, Event, IssuerId,
+    MemberAdmission, MemberId, Outcome, Principal, Receipt, StreamId, extend_movements_digest,
 };
 
 use crate::{
@@ -168,15 +168,9 @@ impl Auditor {
                 }
             }
             Command::Withdraw(withdrawal) => {
-                account.get_holding_mut(withdrawal.asset).balance -= withdrawal.amount;
-                account.movements_digest =
-                    extend_movements_digest(account.movements_digest, false, &[*withdrawal]);
-                *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
-                if rules.has(Capability::RedemptionEvents) {
-                    let event = Event::Redeemed { member, withdrawal: *withdrawal };
-                    streams.expect_event(StreamId::NETWORK, "Redeemed", &event)?;
-                }
+                self.replay_withdrawal(member, *withdrawal, streams)?
             }
+            Command::SetSweepThreshold(threshold) => account.sweep_threshold = *threshold,
             &Command::SetDefaultAgreement(limit) => {
                 self.agreements.set_default_limit(member, limit)
             }
@@ -202,6 +196,24 @@ impl Auditor {
             }
         }
         Ok(Receipt::Done)
+    }
+
+    pub(crate) fn replay_withdrawal(
+        &mut self,
+        member: MemberId,
+        withdrawal: AssetAmount,
+        streams: &mut Streams,
+    ) -> Check {
+        let account = &mut self.accounts[member.to_index()];
+        account.get_holding_mut(withdrawal.asset).balance -= withdrawal.amount;
+        account.movements_digest =
+            extend_movements_digest(account.movements_digest, false, &[withdrawal]);
+        *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
+        if self.get_active_rules().has(Capability::RedemptionEvents) {
+            let event = Event::Redeemed { member, withdrawal };
+            streams.expect_event(StreamId::NETWORK, "Redeemed", &event)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn replay_operator_command(

@@ -34,6 +34,7 @@ impl Auditor {
         for member in iter_member_ids(self.accounts.len()) {
             let account = &mut self.accounts[member.to_index()];
             (account.is_funding_enabled, account.is_recovering) = (false, true);
+            account.sweep_threshold = None;
             self.revoke_all_authorisations(member);
         }
         self.expect_broadcast("PermissionsReset", &Event::PermissionsReset, streams)

@@ -76,6 +76,7 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         Command::RemoveGateway { gateway } => vec![Subject::Gateway(*gateway)],
         Command::ReportFundingEnabled { .. }
         | Command::SetDefaultAgreement(_)
+        | Command::SetSweepThreshold(_)
         | Command::ReportRules { .. }
         | Command::RecoverKey { .. }
         | Command::SetParameters(_)

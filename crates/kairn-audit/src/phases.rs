@@ -4,8 +4,8 @@
 //! in one chunk, so the check reads ahead.
 
 use kairn_protocol::{
-    BatchId, BatchReport, Capability, Digest, Event, FundingCall, compute_batch_salt,
-    compute_positions_digest, decode, limits::MAX_BATCHES_IN_FLIGHT,
+    AssetAmount, AssetId, BatchId, BatchReport, Capability, Digest, Event, FundingCall, MemberId,
+    compute_batch_salt, compute_positions_digest, decode, limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use crate::{
@@ -45,7 +45,9 @@ impl Auditor {
         let mut business_day = None;
         if rules.has(Capability::OrderedStreams) {
             self.cancel_retired_trades(streams)?;
-            business_day = self.business_time.apply_freeze(time_ms, &self.directory.parameters);
+            let has_sweeps = self.accounts.iter().any(|it| it.sweep_threshold.is_some());
+            business_day =
+                self.business_time.apply_freeze(time_ms, &self.directory.parameters, has_sweeps);
             self.finish_collection(business_day);
         }
         self.collecting_batch = batch_id.next();
@@ -127,6 +129,9 @@ impl Auditor {
         let batch = batch.ok_or(ViolationKind::WrongPhase { step, batch_id })?;
         require(!self.schedule.is_paused, ViolationKind::Paused { step, batch_id })?;
         for member in iter_member_ids(batch.calls.len()) {
+            if batch.business_day.is_some_and(|day| day.is_last && !day.is_open) {
+                self.replay_sweep(member, streams)?;
+            }
             streams.expect_event(
                 member.into(),
                 "FundingClosed",
@@ -145,6 +150,18 @@ impl Auditor {
         self.reserved = Some(movements);
         self.check_accounts_for_removal();
         Ok(())
+    }
+
+    fn replay_sweep(&mut self, member: MemberId, streams: &mut Streams) -> Check {
+        let account = &self.accounts[member.to_index()];
+        let balance = account.get_holding(AssetId::CASH).balance;
+        let amount = account.sweep_threshold.map_or(0, |it| balance.saturating_sub(it));
+        if amount == 0 || self.standings.defaulted.contains(&member) {
+            return Ok(());
+        }
+        let withdrawal = AssetAmount { asset: AssetId::CASH, amount };
+        streams.expect_event(member.into(), "Swept", &Event::Swept(withdrawal))?;
+        self.replay_withdrawal(member, withdrawal, streams)
     }
 
     /// Checks the parts of the certified result that do not depend on the trades. Returns the batch's salt.

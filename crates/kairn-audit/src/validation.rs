@@ -56,6 +56,7 @@ impl Auditor {
             | Command::RemoveMember { .. }
             | Command::Approved(_)
             | Command::SetQuorum { .. }
+            | Command::SetSweepThreshold(_)
             | Command::PermitRecoveryKey { .. }
             | Command::ServiceAssets { .. }
             | Command::AddRecoveryKey { .. } => Some(Capability::AssetServicing),
@@ -208,6 +209,7 @@ impl Auditor {
             Command::ClaimEpoch { .. }
             | Command::ReportReady
             | Command::FinishRecovery
+            | Command::SetSweepThreshold(_)
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } => validate_item_count(trades.len()),
             Command::InstructTrades(items) => validate_item_count(items.len()),

@@ -59,6 +59,7 @@ pub(crate) enum AccountChange {
         is_own: bool,
     },
     ConflictHeld(TradeNumber),
+    Swept(AssetAmount),
     /// The member's own record of a pending trade, and what follows from it for the trade's terms.
     RecordSet {
         trade: TradeNumber,
@@ -148,6 +149,7 @@ pub(crate) struct CurrentAccount {
     pub is_network_recovering: bool,
     pub is_member_recovering: bool,
     pub default_agreement: AgreementLimit,
+    pub sweep_threshold: Option<u64>,
     /// The last `AvailabilityChanged` of each member. The activation makes each known member unavailable.
     pub availability: BTreeMap<MemberId, bool>,
     /// Whether the genesis has rules 6, so that no member has to report them.
@@ -234,6 +236,16 @@ impl Account {
         match change {
             AccountChange::Admitted(key) => self.signing_key = Some(*key),
             AccountChange::Deposited(movement) => self.apply_movement(movement.clone())?,
+            &AccountChange::Swept(withdrawal) => {
+                let remainder = self.balances.get(withdrawal.asset).checked_sub(withdrawal.amount);
+                let is_requested = remainder.is_some() && remainder == self.current.sweep_threshold;
+                if withdrawal.asset != AssetId::CASH || !is_requested {
+                    return Err(BooksError::UnexpectedEvent(
+                        "a sweep must leave the cash threshold that the member has signed",
+                    ));
+                }
+                self.apply_movement(Movement { is_deposit: false, amounts: vec![withdrawal] })?
+            }
             AccountChange::CommandApplied(command, origin) => {
                 self.apply_command(command, origin)?
             }
@@ -301,6 +313,7 @@ impl Account {
             AccountChange::PermissionsReset => {
                 (self.current.is_network_recovering, self.current.is_member_recovering) =
                     (true, true);
+                self.current.sweep_threshold = None;
                 self.agreements.values_mut().for_each(|limit| *limit = limit.to_matched());
                 // A sequence of node epoch 0 would mark a stop that the ledger lacks.
                 let sequence = self.extension.switch_sequence.max(NodeEpoch(1).claim_sequence());
@@ -363,6 +376,7 @@ impl Account {
                     .or_default()
                     .apply_instruction(instruction, origin.version)
             }
+            Command::SetSweepThreshold(threshold) => self.current.sweep_threshold = *threshold,
             Command::SetDefaultAgreement(limit) => {
                 self.current.default_agreement = limit.to_matched()
             }

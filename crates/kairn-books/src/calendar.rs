@@ -22,6 +22,16 @@ impl Books {
         self.account.current.dates.get_last_day()
     }
 
+    /// Returns the cash balance above which the ledger sweeps the member's account at the end of each business day.
+    pub fn get_sweep_threshold(&self) -> Option<u64> {
+        self.account.current.sweep_threshold
+    }
+
+    /// Returns whether the member has yet to end its recovery from a loss of data.
+    pub fn is_member_recovering(&self) -> bool {
+        self.account.current.is_member_recovering
+    }
+
     /// Returns whether the calendar keeps the collecting batch from settling trades, unless a day opens first.
     pub fn is_network_closed(&self) -> bool {
         self.get_business_day().is_some_and(|day| !day.stays_open())

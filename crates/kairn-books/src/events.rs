@@ -114,6 +114,7 @@ impl Books {
             Event::AvailabilityChanged { member, is_available } => {
                 self.add_change(AccountChange::AvailabilityChanged(member, is_available))?
             }
+            Event::Swept(withdrawal) => self.add_change(AccountChange::Swept(withdrawal))?,
             Event::CancelledInDefault { trade } => self.cancel_in_default(trade)?,
             Event::InstrumentsChanged { status, assets } => self.add_change(
                 AccountChange::InstrumentsChanged(status, assets, self.collecting_batch),

@@ -151,6 +151,8 @@ pub(crate) struct AdmittedClose {
     pub previous_rules: Rules,
     pub next_signers: Vec<ReplicaKey>,
     pub context: Option<BatchContext>,
+    /// Those of the members that may withdraw, in ascending order of member.
+    pub sweep_thresholds: Vec<(MemberId, u64)>,
 }
 
 #[derive(Debug)]

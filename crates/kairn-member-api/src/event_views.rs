@@ -73,6 +73,7 @@ pub(super) fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Ve
         Event::CounterpartyInstruction { trade, instruction } => {
             views.push(describe_instruction(trade, instruction, false))
         }
+        Event::Swept(withdrawal) => views.push(describe_withdrawal(names, withdrawal)),
         Event::SuspensionChanged { is_suspended } => {
             views.push(EventView::SuspensionChanged { is_suspended })
         }
@@ -149,6 +150,10 @@ fn push_accepted(
     }
 }
 
+fn describe_withdrawal(names: &Names, AssetAmount { asset, amount }: AssetAmount) -> EventView {
+    EventView::Withdrawn { asset: names.get_asset_name(asset), amount: U64(amount) }
+}
+
 fn describe_rejection(
     trade_date: TradeDate,
     trade_id: TradeId,
@@ -209,12 +214,7 @@ fn describe_command(names: &Names, recorded: &RecordedCommand, views: &mut Vec<E
         (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
             describe_group(names, &group, acks, views)
         }
-        (Command::Withdraw(AssetAmount { asset, amount }), _) => {
-            views.push(EventView::Withdrawn {
-                asset: names.get_asset_name(asset),
-                amount: U64(amount),
-            });
-        }
+        (Command::Withdraw(withdrawal), _) => views.push(describe_withdrawal(names, withdrawal)),
         (Command::Instruct { instruction, trades }, _) => views.extend(
             receipt
                 .select_instructed(&trades)

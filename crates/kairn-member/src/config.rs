@@ -118,6 +118,9 @@ impl Validate for MemberConfig {
         if batch_cash_limit > Some(MAX_AMOUNT) {
             return Err("funding.batch_cash_limit must be at most 2^63 - 1".to_owned());
         }
+        if self.funding.sweep_threshold > Some(MAX_AMOUNT) {
+            return Err("funding.sweep_threshold must be at most 2^63 - 1".to_owned());
+        }
         if batch_cash_limit.is_none() && (daily_cash_limit.is_some() || requires_own_record) {
             return Err("funding.daily_cash_limit and funding.requires_own_record have no effect \
                         without funding.batch_cash_limit"

@@ -29,7 +29,10 @@ use crate::{
     },
     disk::{Disk, ValueFile},
     event_consumer::consume_events,
-    funding::{Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
+    funding::{
+        Funder, FundingSwitch, invalidate_discarded_stops, register_sweep_threshold,
+        send_early_stops,
+    },
     host::{OpenIntake, store_names, store_new_names},
     last_run::{check_last_run, end_run, read_last_epoch},
     lease::answer_renewal_requests,
@@ -266,6 +269,7 @@ impl MemberNode {
         if config.funding.splits_deliverable {
             tasks.spawn(crate::funding::split_deliverable_parts(context.clone()));
         }
+        tasks.spawn(register_sweep_threshold(context.clone(), config.funding.sweep_threshold));
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
         tasks.spawn(send_commands(context.clone()));
         tasks.spawn(funder.run());

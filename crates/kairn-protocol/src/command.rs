@@ -154,6 +154,9 @@ pub enum Command {
     /// Member, from rules 6: matches each pending trade that waits for the signer and has these terms, whatever its
     /// trade date. It skips every other item, and does not apply to the descendants of a split trade.
     MatchTrades(Vec<(TradeNumber, TermsDigest)>),
+    /// Member, from rules 6: sets or removes the cash balance above which each business day's last batch redeems the
+    /// signer's cash. See [`crate::Event::Swept`].
+    SetSweepThreshold(Option<u64>),
 }
 
 impl Command {
@@ -189,6 +192,7 @@ impl Command {
             | Self::RemoveMember { .. }
             | Self::Approved(_)
             | Self::SetQuorum { .. }
+            | Self::SetSweepThreshold(_)
             | Self::PermitRecoveryKey { .. }
             | Self::ServiceAssets { .. }
             | Self::AddRecoveryKey { .. } => Capability::AssetServicing,

@@ -57,10 +57,10 @@ pub enum Event {
     /// The network stream, and from rules 4 each member's: a `BeginEpoch` applied, and settlement
     /// is paused.
     EpochBegan(HistoryEpoch),
-    /// Network stream, from rules 4: a `Withdraw` of `member` applied.
+    /// Network stream, from rules 4: a `Withdraw` of `member` applied, or its cash was swept.
     Redeemed { member: MemberId, withdrawal: AssetAmount },
     /// Member stream, from rules 5, after `EpochBegan`: the member's agreements are now matched, its
-    /// funding switch is off, and its authorisations that are not reserved are revoked. Until
+    /// funding switch is off, and its sweep threshold and unreserved authorisations are revoked. Until
     /// settlement resumes, every new trade is unmatched.
     PermissionsReset,
     /// Network stream, from rules 5: a `ReportDate` applied.
@@ -93,6 +93,9 @@ pub enum Event {
     InstrumentsChanged { status: InstrumentStatus, assets: Vec<AssetId> },
     /// Both parties' streams, from rules 6: a `Freeze` has cancelled `trade`, because its instrument is retired.
     CancelledByRetirement { trade: TradeNumber },
+    /// Member stream, from rules 6, just before the `FundingClosed` of a day's last batch: the ledger has withdrawn the
+    /// cash above the member's [`crate::Command::SetSweepThreshold`].
+    Swept(AssetAmount),
 }
 
 /// A trade that another member submitted. `terms` are from the receiver's side.

@@ -28,6 +28,8 @@ struct Calendar {
     /// The earliest date that a later batch can have.
     date: TradeDate,
     is_first_day_in_progress: bool,
+    /// Whether the last batch was that day's last open one, so that the next one ends the day.
+    is_sweep_due: bool,
     last_batch: Option<BusinessDay>,
 }
 
@@ -72,18 +74,20 @@ impl BusinessClock {
             days: Arc::new(days),
             date,
             is_first_day_in_progress: current.is_some(),
+            is_sweep_due: false,
             last_batch: previous.and_then(|it| it.last_batch),
         });
         Ok(())
     }
 
     /// Returns the day of the batch that freezes at `time_ms`, if there is a calendar. `ledger_time_ms` is
-    /// the ledger's clock before that `Freeze`.
+    /// the ledger's clock before that `Freeze`. If the network `has_sweeps`, each day ends with a closed batch.
     pub(super) fn date_batch(
         &mut self,
         time_ms: u64,
         ledger_time_ms: u64,
         parameters: &Parameters,
+        has_sweeps: bool,
     ) -> Option<BusinessDay> {
         let confirmed_ms = self.confirmed_time_ms.get_or_insert(ledger_time_ms);
         let is_confirmed = time_ms <= confirmed_ms.saturating_add(parameters.max_clock_step_ms);
@@ -98,7 +102,12 @@ impl BusinessClock {
             return None;
         };
         let day = match calendar.is_first_day_in_progress {
-            true => calendar.continue_day(time_ms, is_confirmed, parameters.batch_interval_ms),
+            true => calendar.continue_day(
+                time_ms,
+                is_confirmed,
+                parameters.batch_interval_ms,
+                has_sweeps,
+            ),
             false => calendar.await_opening(time_ms, is_confirmed),
         };
         if day.is_open {
@@ -119,15 +128,26 @@ impl BusinessClock {
 }
 
 impl Calendar {
-    fn continue_day(&mut self, time_ms: u64, is_confirmed: bool, interval_ms: u64) -> BusinessDay {
+    fn continue_day(
+        &mut self,
+        time_ms: u64,
+        is_confirmed: bool,
+        interval_ms: u64,
+        has_sweeps: bool,
+    ) -> BusinessDay {
         let CalendarDay { date, cutoff_ms, .. } = self.days[0];
+        let is_sweep_due = std::mem::take(&mut self.is_sweep_due);
         if time_ms < cutoff_ms || !is_confirmed {
             return BusinessDay { date, is_open: time_ms < cutoff_ms, is_last: false };
+        }
+        let is_open = !is_sweep_due && time_ms < cutoff_ms + interval_ms + CUTOFF_TOLERANCE_MS;
+        if is_open && has_sweeps {
+            self.is_sweep_due = true;
+            return BusinessDay { date, is_open, is_last: false };
         }
         Arc::make_mut(&mut self.days).remove(0);
         self.is_first_day_in_progress = false;
         self.date = TradeDate(date.0.saturating_add(1));
-        let is_open = time_ms < cutoff_ms + interval_ms + CUTOFF_TOLERANCE_MS;
         BusinessDay { date, is_open, is_last: true }
     }
 

@@ -200,6 +200,13 @@ impl Admission {
                 record.apply_instruction(instruction, version);
                 return Ok(decide_done(Effect::None));
             }
+            Command::SetSweepThreshold(threshold) => {
+                match threshold {
+                    Some(threshold) => self.sweep_thresholds.insert(member, threshold),
+                    None => self.sweep_thresholds.remove(&member),
+                };
+                return Ok(decide_done(Effect::None));
+            }
             Command::MatchTrades(items) => {
                 check_item_count(items.len())?;
                 Request::MatchTrades(self.get_intake_mut().route_matches(member, &items))

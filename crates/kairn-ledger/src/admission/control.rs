@@ -165,8 +165,10 @@ impl Admission {
         }
         self.pipeline.max_collection_ms = Some(interval_ms);
         self.pipeline.collecting_trade_count = 0;
-        let business_day = (rules.has(Capability::BusinessDay))
-            .then(|| self.business_clock.date_batch(time_ms, self.pipeline.time_ms, parameters));
+        let business_day = (rules.has(Capability::BusinessDay)).then(|| {
+            let has_sweeps = !self.sweep_thresholds.is_empty();
+            self.business_clock.date_batch(time_ms, self.pipeline.time_ms, parameters, has_sweeps)
+        });
         if rules.has(Capability::ReversibleClock) {
             self.move_reversible_clock(time_ms, rules);
         } else {
@@ -256,6 +258,7 @@ impl Admission {
             self.recovery = RecoveryState { requires_match: true, blocks_withdrawals: true };
             self.recovering_members =
                 iter_member_ids().take(self.directory.member_count()).collect();
+            self.sweep_thresholds.clear();
             self.legacy.exposures.iter_mut().for_each(|it| Arc::make_mut(it).require_matching());
             self.intake.iter_mut().for_each(|intake| intake.agreements.require_matching());
         }
@@ -290,6 +293,10 @@ impl Admission {
                 .has(Capability::CertifiedContext)
                 .then(|| self.directory.build_context(self.history_epoch().id)),
             next_signers: self.pipeline.next_signers.clone(),
+            sweep_thresholds: (self.sweep_thresholds.iter())
+                .filter(|(member, _)| !self.directory.standings().defaulted.contains(member))
+                .map(|(member, threshold)| (*member, *threshold))
+                .collect(),
         }))
     }
 

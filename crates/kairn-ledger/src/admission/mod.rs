@@ -72,6 +72,7 @@ pub struct Admission {
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
     business_clock: BusinessClock,
+    sweep_thresholds: BTreeMap<MemberId, u64>,
 }
 
 #[derive(Debug)]
@@ -110,6 +111,7 @@ impl Admission {
             recovering_members: BTreeSet::new(),
             reported_date: TradeDate(0),
             business_clock: BusinessClock::default(),
+            sweep_thresholds: BTreeMap::new(),
         })
     }
 
@@ -510,6 +512,7 @@ impl Admission {
         self.legacy.write_sections(&mut sections);
         sections.insert("reported_date", &self.reported_date);
         sections.insert("business_clock", &self.business_clock);
+        sections.insert("sweep_thresholds", &self.sweep_thresholds);
         sections.insert("gateways", &self.directory.gateways);
         sections.insert("quorum", &self.directory.quorum);
         sections.insert("permitted_recovery_keys", &self.directory.permitted_recovery_keys);
@@ -564,6 +567,7 @@ impl Admission {
             recovering_members: sections.take("recovering_members")?,
             reported_date: sections.take("reported_date")?,
             business_clock: sections.take("business_clock")?,
+            sweep_thresholds: sections.take("sweep_thresholds")?,
         };
         sections.finish().map(|()| admission)
     }

@@ -29,6 +29,7 @@ pub(super) enum Subject {
     ConfirmedTime,
     InstrumentBlock(AssetId),
     PayingAgent(AssetId),
+    SweepThreshold,
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
@@ -49,6 +50,7 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
             return assets.iter().copied().map(create_subject).collect();
         }
         (Member(_), Command::SetDefaultAgreement(_)) => Subject::DefaultAgreement,
+        (Member(_), Command::SetSweepThreshold(_)) => Subject::SweepThreshold,
         (Member(_), Command::Revoke { asset }) => Subject::Revocation(*asset),
         (Member(_), Command::SetCounterpartyHold { counterparty, .. }) => {
             Subject::CounterpartyHold(*counterparty)

@@ -5,6 +5,7 @@ mod funder;
 mod own_record;
 mod policy;
 mod splitter;
+mod sweep;
 mod switch;
 mod switch_state;
 
@@ -13,4 +14,5 @@ pub use funder::Funder;
 pub use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
 pub(crate) use splitter::split_deliverable_parts;
+pub(crate) use sweep::register_sweep_threshold;
 pub use switch_state::{FundingSwitch, StopReach};

@@ -20,6 +20,8 @@ pub struct FundingPolicy {
     /// It is off by default, because the back office then has to book the children.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub splits_deliverable: bool,
+    /// The cash balance above which each business day's last batch redeems the member's cash.
+    pub sweep_threshold: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -24,6 +24,7 @@ pub const UNLIMITED_FUNDING: FundingPolicy = FundingPolicy {
     daily_cash_limit: None,
     requires_own_record: false,
     splits_deliverable: false,
+    sweep_threshold: None,
 };
 pub const OWN_RECORD_POLICY: FundingPolicy =
     FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };

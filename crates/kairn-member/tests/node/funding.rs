@@ -42,6 +42,7 @@ async fn daily_limit_holds_across_batches_and_a_restart() {
     let mut fixture = Fixture::start(2, create_parameters()).await;
     let policy = FundingPolicy {
         splits_deliverable: false,
+        sweep_threshold: None,
         batch_cash_limit: Some(30),
         daily_cash_limit: Some(70),
         requires_own_record: false,

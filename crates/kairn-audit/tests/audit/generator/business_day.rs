@@ -37,7 +37,12 @@ impl Generator {
                 self.send_command(Principal::Operator, &Command::ConfirmTime { time_ms });
             }
             67..76 => self.freeze_business_batch(),
-            76..80 => self.enable_member(),
+            76 => {
+                let threshold = self.draw_item(&[None, None, Some(0), Some(50), Some(u64::MAX)]);
+                let signer = Principal::Member(self.draw_item(&[MemberId(0), MemberId(1)]));
+                self.send_command(signer, &Command::SetSweepThreshold(threshold));
+            }
+            77..80 => self.enable_member(),
             80..90 => self.fund_and_close(),
             _ => self.network.settle_batch(),
         }
@@ -233,6 +238,10 @@ impl Generator {
         let command = match number {
             Some(number) if self.rng.random_bool(0.1) => {
                 Command::RequireMatch { trades: vec![number] }
+            }
+            Some(number) if self.rng.random_bool(0.2) => {
+                let digest = self.draw_item(&[digest, digest, digest, TermsDigest([1; 16])]);
+                Command::MatchTrades(vec![(number, digest)])
             }
             _ => Command::InstructTrades(vec![(reference, instruction)]),
         };

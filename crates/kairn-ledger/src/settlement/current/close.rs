@@ -43,6 +43,7 @@ impl CurrentSettlement {
             self.record_answers(&batch);
         }
         self.note_limiting_caps(&batch.caps);
+        let redemptions = self.sweep_cash(&batch, &entry.sweep_thresholds, events);
 
         let parallelism = self.options.choose_parallelism(self.book.count_batch_trades());
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
@@ -98,6 +99,7 @@ impl CurrentSettlement {
         ));
 
         events.push(StreamId::NETWORK, &Event::FundingClosed { batch_id });
+        redemptions.iter().for_each(|event| events.push(StreamId::NETWORK, event));
         notify_members(members.len(), &Event::FundingClosed { batch_id }, events);
         let progress = Some(Progress::FundingClosed(proposal.clone()));
         let published = publish(SettlementOutput { replies: Vec::new(), progress }, events);

@@ -16,6 +16,7 @@ mod preparation;
 mod shard_merge;
 mod snapshot;
 mod statements;
+mod sweep;
 mod trade_outcomes;
 
 use std::{

@@ -164,3 +164,29 @@ fn invalid_calendar_is_rejected_and_only_the_operator_may_set_one() {
     }
     assert_eq!(market.ledger.admission().to_calendar_view(), view);
 }
+
+#[test]
+fn sweep_follows_the_last_open_batch_once_and_skips_a_member_in_default() {
+    let mut market = open_market();
+    market.deposit(ALICE, CASH, 500);
+    market.deposit(BOB, BOND, 10);
+    market.send(ALICE, 1, Command::SetSweepThreshold(Some(0)));
+    market.send(BOB, 2, Command::SetSweepThreshold(Some(30)));
+    market.send(BOB, 1, Command::SetSweepThreshold(Some(70)));
+    let get_supply = |market: &Market| market.ledger.settlement().get_supply(CASH);
+    let number = market.add_trade(ALICE, "T", PURCHASE);
+    assert_eq!(market.advance_to(compute_time_ms(0, 22)).business_day, build_batch(0, true, false));
+    assert_eq!((market.is_settled(number), get_supply(&market)), (true, 500));
+
+    market.operate(Command::DeclareDefault { member: ALICE });
+    restart_ledger(&mut market.ledger);
+    let last = market.run_batch_at(compute_time_ms(0, 22) + 10_000);
+    assert_eq!((last.business_day, get_supply(&market)), (build_batch(0, false, true), 400 + 30));
+    market.deposit(BOB, CASH, 5);
+    market.advance_to(compute_time_ms(3, 8));
+    assert_eq!(get_supply(&market), 435);
+
+    // After an outage over the cut-off, the first batch ends the day.
+    assert_eq!(market.advance_to(compute_time_ms(4, 8)).business_day, build_batch(3, false, true));
+    assert_eq!(get_supply(&market), 430);
+}
