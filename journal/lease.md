@@ -43,6 +43,9 @@ No protocol can carry a stop from a node that reaches nobody. The options were:
 | A takeover without a link leaves funding stopped | Its trades would roll as before. |
 | Only a stop that the ledger has recorded succeeds, and the error says whether the standby has it | Chosen. The earlier error began with "this node has stopped funding", which a reader could take for a success. |
 
+That left the caller of such a stop without a remedy: the standby refused a stop until it had taken over, and then answered the open call within milliseconds. So a node that is not active now stores a stop too, with the
+version just above the ledger's last setting. It survives a restart, and any later resumption replaces it. A version at the end of the epoch was rejected, because a takeover weeks after a resumption would have found funding stopped.
+
 A stop counts as copied only if the other node knew of no later epoch when it stored it. Otherwise a resumption there can have a higher version, although it came first.
 A node that is still starting has no version for its stop, so it does not copy it, and says so.
 

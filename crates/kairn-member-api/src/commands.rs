@@ -313,7 +313,13 @@ pub(super) async fn set_funding(
         }
         node => node?,
     };
-    node.context().role.check_active()?;
+    if let Err(error) = node.context().role.check_active() {
+        return Err(if setting.is_enabled {
+            error.into()
+        } else {
+            stop_standby(&node, start).await
+        });
+    }
     let recorded = timeout(
         FUNDING_SETTING_TIMEOUT,
         node.request_funding_setting(setting.is_enabled, Some(start)),
@@ -343,8 +349,8 @@ fn describe_unconfirmed_stop(reach: StopReach) -> &'static str {
     match reach {
         StopReach::ThisNode => {
             "the stop is NOT in effect: it has reached neither the ledger nor a standby. This node has \
-             stopped funding, but another one that takes over will fund; repeat the request, at \
-             whichever node is active, until it succeeds"
+             stopped funding, but a standby that takes over will fund unless it gets the request \
+             too. Send it there now, and repeat it at whichever node is active until it succeeds"
         }
         StopReach::BothNodes => {
             "the stop has not reached the ledger yet. This node and its peer have stored it, and answer \
@@ -356,6 +362,27 @@ fn describe_unconfirmed_stop(reach: StopReach) -> &'static str {
              repeat the request until it succeeds"
         }
     }
+}
+
+/// Keeps a node that is not active from funding after a takeover. The stop has not succeeded by that.
+async fn stop_standby(node: &MemberNode, start: RequestStart) -> ApiError {
+    let context = node.context();
+    if let Err(error) =
+        context.order.record_request(Topic::FundingSwitch { is_enabled: false }, &start)
+    {
+        return MemberError::from(error).into();
+    }
+    let stored = timeout(FUNDING_SETTING_TIMEOUT, context.funding_switch.add_standby_stop(context));
+    ApiError::outcome_unknown(match stored.await {
+        Ok(Ok(())) => {
+            "this node is not the active one. It has stored the stop, and will not fund if it takes \
+             over, but the active node may still fund; repeat the request there until it succeeds"
+        }
+        _ => {
+            "the stop is NOT in effect: this node is not the active one, and could not store it; \
+             repeat the request"
+        }
+    })
 }
 
 /// Stops funding while the node waits for the cluster, which gives an unknown outcome. `Ok` means that

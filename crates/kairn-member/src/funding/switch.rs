@@ -10,9 +10,18 @@ use kairn_outbox::{RequestStart, Topic};
 use kairn_protocol::{Command, NodeEpoch, RequestVersion};
 
 use super::switch_state::{FundingSwitch, get_stop_file};
-use crate::{MemberError, context::Context, disk::Disk};
+use crate::{
+    MemberError,
+    context::Context,
+    disk::{Disk, ValueFile},
+};
 
 pub(super) const STOP_COMMAND: Command = Command::ReportFundingEnabled { is_enabled: false };
+
+/// It holds the version of the last stop that the node took while it was not active.
+fn get_standby_stop_file() -> ValueFile {
+    ValueFile::new("funding-stop-standby", b"KAIRNMFS")
+}
 
 /// Returns a version above those of earlier processes, and below that of each request to this one.
 pub(super) fn get_start_version(context: &Context) -> RequestVersion {
@@ -47,10 +56,25 @@ impl FundingSwitch {
         self.store_local_stop(context).await
     }
 
+    /// Stores a stop on a node that is not active, which then funds nothing if it takes over. Any setting that the
+    /// ledger records from now on replaces it.
+    pub async fn add_standby_stop(self: &Arc<Self>, context: &Context) -> Result<(), MemberError> {
+        context.wait_for_log_end().await?;
+        let next_version = RequestVersion(context.progress.borrow().switch_sequence + 1);
+        let version = next_version.max(get_start_version(context)).max(*self.stop_version.borrow());
+        context.disk.run(move |disk| disk.write(&get_standby_stop_file(), &version)).await?;
+        self.add_local_stop(context, version).await
+    }
+
+    /// It keeps a stop of [`Self::add_standby_stop`].
     pub async fn discard_local_stop(
         self: &Arc<Self>,
         context: &Context,
     ) -> Result<(), MemberError> {
+        let standby_stop = context.disk.run(|disk| disk.read(&get_standby_stop_file())).await?;
+        if standby_stop == Some(*self.stop_version.borrow()) {
+            return Ok(());
+        }
         self.stop_version.send_replace(RequestVersion(0));
         self.store_local_stop(context).await
     }
