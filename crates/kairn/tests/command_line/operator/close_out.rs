@@ -11,6 +11,7 @@ fn counterparty_closes_out_a_defaulter_that_is_then_removed() {
     let remove = format!("operator remove-member {BUYER}");
     workspace.expect_error(&remove, 1, "not suspended");
     workspace.get_text(&format!("operator declare-default {BUYER}"));
+    assert!(workspace.get_text("directory").contains("in default"));
     let withdraw = |key| format!("withdraw EUR 10000 --idempotency-key {key} --as {BUYER}");
     workspace.expect_error(&withdraw("first"), 1, "in default");
 
@@ -29,6 +30,8 @@ fn counterparty_closes_out_a_defaulter_that_is_then_removed() {
     workspace.get_text(&format!("operator suspend {BUYER}"));
     workspace.get_text(&remove);
     workspace.get_text(&remove);
+    let directory = workspace.get_text("directory");
+    assert!(directory.contains("removed") && !directory.contains("suspended"), "{directory}");
     let key = format!("--key network/members/{BUYER}/key.pem");
     workspace.expect_error(&format!("directory {key}"), 1, "not admitted");
     workspace.expect_error(&format!("deposit {BUYER} EUR 1"), 1, "removed");
