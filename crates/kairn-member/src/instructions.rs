@@ -49,7 +49,8 @@ fn create_item(
 ) -> (TradeReference, TradeInstruction) {
     // The ledger applies an instruction for a split trade to its descendants.
     let family = books.iter_family(trade_date, trade_id.compute_key());
-    let pending = child.or_else(|| family.map(|pending| pending.trade.number).min());
+    // Every descendant has the root's digest, and a child that was split again may have left the books.
+    let pending = family.map(|pending| pending.trade.number).min();
     let number = child.or_else(|| Some(books.find_root(pending?)?.number));
     let instruction = match instruction {
         Instruction::Hold => TradeInstruction::Hold,
