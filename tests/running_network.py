@@ -196,6 +196,14 @@ class Network(LocalNetwork):
             with self.connect_member(bic) as member:
                 member.get_projection()
 
+    def list_events(self, member):
+        """Return the events that the books of the client `member` have now, and perhaps later ones."""
+        end_cursor, cursor, events = member.get_status().cursor, 0, []
+        while cursor < end_cursor:
+            page = member.get_events(cursor, wait_seconds=1)
+            cursor, events = page.next_cursor, events + page.events
+        return events
+
     def queue_trade(self, trade, *other_trades):
         """Return the trade's status at the buyer's node, after at most 1 s without an answer."""
         address, token_path = self.read_buyer_api()

@@ -79,7 +79,7 @@ def test_sweep_applies_once_across_a_takeover_and_is_in_its_statement(clock, net
         assert list_withdrawals(second, second_date) == [5]
         assert list_withdrawals(dealer, second_date) == []
         assert (get_cash(second), get_cash(dealer)) == (THRESHOLD, dealer_cash - 70)
-        events = second.get_events(0, limit=10_000).events
+        events = network.list_events(second)
         assert [it.amount for it in events if isinstance(it, Withdrawn)] == [first_amount, 5]
     movements = network.run_command("movements", "--as", "central-bank")["movements"]
     redeemed = [int(it["amount"]) for it in movements if it["kind"] == "redemption"]

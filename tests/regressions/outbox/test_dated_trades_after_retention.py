@@ -18,8 +18,8 @@ pytestmark = [
 SIZES = {"quantity": 10, "amount": 100}
 
 
-def get_settled_date(member):
-    events = member.get_events(0, limit=10_000).events
+def get_settled_date(network, member):
+    events = network.list_events(member)
     return max((it.business_date for it in events if isinstance(it, Settled)), default=None)
 
 
@@ -32,7 +32,9 @@ def advance_clock(clock, network):  # noqa: F811
         clock.set_time(date, 8)
         # A node's business_date follows its own clock, which is ahead of the leader's estimate.
         with network.connect_member(BANK) as bank:
-            network.wait_for_check(lambda: check_equal("date", get_settled_date(bank), date))
+            network.wait_for_check(
+                lambda: check_equal("date", get_settled_date(network, bank), date)
+            )
         network.wait_for_books(BANK, DEALER)
 
     return open_date

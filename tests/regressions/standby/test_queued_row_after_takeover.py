@@ -77,7 +77,7 @@ def test_bulk_cancellation_withdraws_the_rows_of_the_replaced_node(network, is_l
         assert second.instruct_counterparty_trades("cancel", network.seller).failed_count == 0
     with send_old_rows(network, is_linked) as active:
         settle_new_trade(network, active)
-        events = active.get_events(0).events
+        events = network.list_events(active)
     rejected = [it for it in events if isinstance(it, TradeRejected)]
     assert [event.trade_id for event in rejected] == ["T1", "T2"]
     assert network.run_command("audit")["accepted"] == 1
