@@ -17,7 +17,9 @@ mod reply_metrics;
 mod standalone;
 mod submit;
 
-pub use bundle::{BundledCommand, Endorsement, decode_bundle, decode_entry};
+pub use bundle::{
+    BundledCommand, Endorsement, KeyLookup, LoggedEndorsement, decode_bundle, decode_entry,
+};
 pub use forward::{BundleSink, forward_commands};
 pub use intake::{
     Intake, IntakeConditions, OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, RESEND_TIMEOUT,

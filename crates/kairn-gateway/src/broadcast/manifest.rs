@@ -109,7 +109,7 @@ mod tests {
             member_key: PublicKey([1; 32]),
             authenticator: vec![2; 40].into(),
         });
-        let (payload, mut repetitions) = encode_entry(&commands);
+        let (payload, mut repetitions) = encode_entry(&commands, None);
         repetitions.retain(|(_, span)| span.bundle != 0);
         let manifest = EntryManifest::new(&payload, &repetitions);
         (bundles.map(|bundle| (bundle.id, bundle.commands)).into(), payload, manifest)
@@ -137,7 +137,7 @@ mod tests {
         let bundles = [(1, [&*bundle.commands, &bundle.endorsements].concat().into())].into();
         for (sender, is_short) in [(GatewayId(1), true), (GatewayId(2), false)] {
             let (payload, repetitions) =
-                encode_entry(&decode_bundle(&bundle, Some(sender)).unwrap());
+                encode_entry(&decode_bundle(&bundle, Some(sender)).unwrap(), None);
             let manifest = EntryManifest::new(&payload, &repetitions);
             assert_eq!(encode(&manifest).len() < 80, is_short);
             assert_eq!(manifest.assemble_payload(&bundles, usize::MAX), Some(payload));

@@ -21,7 +21,7 @@ pub use self::{
     encoder::BundleEncoder,
     manifest::{EntryManifest, Span},
 };
-use crate::{BundledCommand, bundle::encode_entry, link::proto::Bundle};
+use crate::{BundledCommand, KeyLookup, bundle::encode_entry, link::proto::Bundle};
 
 const CACHE_BYTES_PER_CORE: usize = 8 << 20;
 /// Older entries are sent whole, which serves a follower that lags or has failed to decode them.
@@ -57,9 +57,10 @@ impl BroadcastStore {
         })
     }
 
-    /// Returns the payload of the entry with `commands`, which is about to be proposed.
-    pub fn encode_entry(&self, commands: &[BundledCommand]) -> Bytes {
-        let (payload, mut repetitions) = encode_entry(commands);
+    /// Returns the payload of the entry with `commands`, which is about to be proposed. With `get_key`, it
+    /// omits the signers' current keys.
+    pub fn encode_entry(&self, commands: &[BundledCommand], get_key: Option<KeyLookup>) -> Bytes {
+        let (payload, mut repetitions) = encode_entry(commands, get_key);
         repetitions.retain(|(_, span)| self.bundles.is_recent(span.bundle));
         let manifest =
             (!repetitions.is_empty()).then(|| Arc::new(EntryManifest::new(&payload, &repetitions)));

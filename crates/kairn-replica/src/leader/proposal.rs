@@ -20,7 +20,11 @@ use tokio::{
 };
 
 use super::date::propose_date_before_trades;
-use crate::{node::Node, pipeline::count_backlog_trades, relay::compute_entry_interval};
+use crate::{
+    node::Node,
+    pipeline::count_backlog_trades,
+    relay::{compute_entry_interval, encode_entry},
+};
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
 const ENTRY_BYTES: u64 = 128 << 10;
@@ -366,7 +370,7 @@ async fn propose_entries(
             continue;
         }
         let sum = windows.lock().record_proposal(bytes);
-        let proposal = node.consensus.propose(node.broadcast.encode_entry(&commands));
+        let proposal = node.consensus.propose(encode_entry(node, &commands));
         drop(gate);
         last_message = Instant::now();
         let command_count = commands.len();

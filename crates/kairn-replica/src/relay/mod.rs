@@ -18,7 +18,7 @@ pub(crate) use self::{
     forward::forward_own_commands,
     pair_keys::get_pair_key,
     payload::PreparedPayload,
-    replies::{deliver_replies, prepare_payloads, should_answer_all_gateways},
+    replies::{deliver_replies, encode_entry, prepare_payloads, should_answer_all_gateways},
     state::{LinkHandle, Relay, RelayedReply},
 };
 use crate::node::Node;

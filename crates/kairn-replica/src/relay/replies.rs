@@ -2,13 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use kairn_api::CommandId;
 use kairn_consensus::Role;
-use kairn_gateway::{Endorsement, Reply, ReplySummary, RowCounts, WaiterKey, decode_entry};
+use kairn_gateway::{
+    BundledCommand, KeyLookup, LoggedEndorsement, Reply, ReplySummary, RowCounts, WaiterKey,
+    decode_entry,
+};
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
-    Command, DecodeError, Entry, LogIndex, Outcome, Principal, PublicKey, SignedCommand, StreamId,
+    Capability, Command, DecodeError, Entry, LogIndex, Outcome, Principal, PublicKey,
+    SignedCommand, StreamId,
 };
 use kairn_signatures::Source;
 use tokio::time::Instant;
@@ -43,6 +48,14 @@ impl PreparedPayload {
     }
 }
 
+/// Returns the payload of the entry with `commands`, in the newest encoding that every replica can read.
+pub(crate) fn encode_entry(node: &Node, commands: &[BundledCommand]) -> Bytes {
+    let (directory, rules) = (node.get_directory(), node.admission_progress.borrow().rules);
+    let get_key: KeyLookup = &|signer| directory.get_key(signer);
+    let may_omit_keys = rules.is_some_and(|rules| rules.has(Capability::StoredFormat3));
+    node.broadcast.encode_entry(commands, may_omit_keys.then_some(get_key))
+}
+
 /// Prepares the payloads of log entries. It verifies every signature, and the tags that a leader of
 /// release 0.5.0 logged.
 pub(crate) fn prepare_payloads<'a>(
@@ -59,7 +72,7 @@ pub(crate) fn prepare_payloads<'a>(
     let find_endorsed_key = |[entry_index, command_index]: [usize; 2], digest, signature| {
         let endorsement = endorsements[entry_index].get(command_index)?.as_ref();
         let endorsement = endorsement.filter(|it| !it.authenticator.is_empty())?;
-        let (key, command) = (endorsement.member_key, CommandId { digest, signature });
+        let (key, command) = (endorsement.member_key?, CommandId { digest, signature });
         get_pair_key(node, key)?
             .verify_authenticator(&command, &endorsement.authenticator)
             .then_some(key)
@@ -80,7 +93,10 @@ pub(crate) fn prepare_payloads<'a>(
         .collect())
 }
 
-fn list_origins(entry: &Entry, endorsements: &[Option<Endorsement>]) -> Option<Arc<[Origin]>> {
+fn list_origins(
+    entry: &Entry,
+    endorsements: &[Option<LoggedEndorsement>],
+) -> Option<Arc<[Origin]>> {
     let Entry::Commands(commands) = entry else { return None };
     let mut endorsements = endorsements.iter();
     let origins = commands.iter().map(|command| {
@@ -173,6 +189,7 @@ pub(crate) fn deliver_replies(
             && let Some(link) = links.get(&gateway)
             // A second copy of a refusal would pass for the answer to the member's next attempt.
             && (link.is_source || (answers_all && !matches!(reply.outcome, Outcome::Refused(_))))
+            && let Some(member_key) = member_key.or_else(|| directory.get_key(reply.signer))
             && is_signer_key(&reply, member_key)
         {
             let relayed =

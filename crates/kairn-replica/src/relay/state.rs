@@ -38,8 +38,9 @@ pub(super) struct Origin {
     pub signature: Signature,
     /// The stream that is flushed once it has the command.
     pub awaited_stream: Option<StreamId>,
-    /// The gateway that sent the command, and the key for which its reply is sealed.
-    pub route: Option<(GatewayId, PublicKey)>,
+    /// The gateway that sent the command, and the key for which its reply is sealed, unless that is the
+    /// signer's key in the directory.
+    pub route: Option<(GatewayId, Option<PublicKey>)>,
 }
 
 pub(crate) struct RelayedReply {

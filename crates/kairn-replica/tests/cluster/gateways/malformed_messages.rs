@@ -192,7 +192,10 @@ async fn decoders_of_mutated_gateway_messages_allocate_little() {
     };
     let updates = [LinkUpdate::Directory(directory), LinkUpdate::State(ReplicaState::default())];
     let (entry, updates, mut refused_count) = (entry.concat(), updates.map(|it| encode(&it)), 0);
-    decode_entry(&entry).unwrap();
+    let commands = decode_bundle(&bundle, Some(fixture.info.id)).unwrap();
+    let get_key = |_| Some(derive_key(BUYER).public_key());
+    let entries = [entry.into(), BroadcastStore::new(1).encode_entry(&commands, Some(&get_key))];
+    assert!(entries.iter().all(|entry| decode_entry(entry).is_ok()));
     let seed_count = 20 * get_fuzz_seed_count(300);
     for seed in 0..seed_count {
         let allocations = allocation_counter::measure(|| {
@@ -200,7 +203,7 @@ async fn decoders_of_mutated_gateway_messages_allocate_little() {
             let results = [
                 decode_bundle(&Bundle { commands, ..bundle.clone() }, Some(fixture.info.id))
                     .is_err(),
-                decode_entry(&mutate_bytes(&entry, seed)).is_err(),
+                decode_entry(&mutate_bytes(&entries[seed as usize % 2], seed)).is_err(),
                 decode::<LinkUpdate>(&mutate_bytes(&updates[seed as usize % 2], seed)).is_err(),
             ];
             refused_count += results.map(u64::from).iter().sum::<u64>();
@@ -215,7 +218,7 @@ async fn mutated_manifest_gives_the_leaders_payload_or_none() {
     let fixture = GatewayFixture::start().await;
     let (store, bundle) = (BroadcastStore::new(1), build_bundle(&fixture, 1));
     assert!(store.cache_proposal(&bundle));
-    let payload = store.encode_entry(&decode_bundle(&bundle, Some(fixture.info.id)).unwrap());
+    let payload = store.encode_entry(&decode_bundle(&bundle, Some(fixture.info.id)).unwrap(), None);
     let encoded = store.encode_manifests(std::slice::from_ref(&payload)).unwrap();
     let bundles = [(bundle.id, store.bundles.get_bundle(bundle.id).unwrap())].into();
     let assemble_payloads = |encoded: &[u8]| {
