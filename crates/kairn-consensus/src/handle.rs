@@ -100,6 +100,12 @@ impl Consensus {
         proposals::propose(&self.node, payload)
     }
 
+    /// Proposes `payload`, and returns once it is in this leader's log. Every log that has a later proposal
+    /// of this term then has `payload` too.
+    pub async fn append_payload(&self, payload: Bytes) -> Result<Proposal, ConsensusError> {
+        proposals::append_payload(&self.node, payload).await
+    }
+
     /// Returns the index and the payload of the log's last proposal before `end_index`, which may not
     /// be committed. Returns `None` if a snapshot has replaced it.
     pub async fn read_last_payload(

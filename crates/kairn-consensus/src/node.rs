@@ -42,7 +42,7 @@ pub type Proposal = BoxFuture<'static, Result<LogIndex, ConsensusError>>;
 pub(crate) struct PendingProposal {
     pub payload: Bytes,
     pub term: u64,
-    pub accepted: oneshot::Sender<Shared<Proposal>>,
+    pub accepted: oneshot::Sender<Result<Shared<Proposal>, ConsensusError>>,
 }
 
 pub(crate) type PendingRead = oneshot::Sender<Result<LogIndex, ConsensusError>>;

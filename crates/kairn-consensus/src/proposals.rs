@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt,
-    future::{self, Shared},
+    FutureExt, TryFutureExt,
+    future::{self, BoxFuture, Shared},
 };
 use kairn_coordinator::rejoin::Ballot;
 use kairn_protocol::{LogIndex, ReplicaId};
@@ -56,6 +56,14 @@ pub(crate) fn wait_for_leadership_loss(
 }
 
 pub(crate) fn propose(node: &Node, payload: Bytes) -> Proposal {
+    append_payload(node, payload).try_flatten().boxed()
+}
+
+/// Queues `payload` at once. The future resolves when the entry is in this leader's log.
+pub(crate) fn append_payload(
+    node: &Node,
+    payload: Bytes,
+) -> BoxFuture<'static, Result<Proposal, ConsensusError>> {
     if payload.len() > MAX_PAYLOAD_BYTES {
         return future::err(ConsensusError::PayloadTooLarge { byte_count: payload.len() }).boxed();
     }
@@ -69,13 +77,21 @@ pub(crate) fn propose(node: &Node, payload: Bytes) -> Proposal {
     {
         return future::err(ConsensusError::from_cause(error)).boxed();
     }
-    let leadership_loss = wait_for_leadership_loss(node, term);
+    let mut leadership_loss = wait_for_leadership_loss(node, term).boxed();
     async move {
-        tokio::select! {
+        let commit = tokio::select! {
             biased;
-            result = async { commit.await.map_err(|_| ConsensusError::Stopped)?.await } => result,
-            error = leadership_loss => Err(error),
-        }
+            result = commit => result.map_err(|_| ConsensusError::Stopped)??,
+            error = &mut leadership_loss => return Err(error),
+        };
+        let proposal = async move {
+            tokio::select! {
+                biased;
+                result = commit => result,
+                error = leadership_loss => Err(error),
+            }
+        };
+        Ok(proposal.boxed())
     }
     .boxed()
 }
@@ -86,10 +102,9 @@ pub(crate) async fn submit_proposals(node: Arc<Node>, mut queue: mpsc::Receiver<
         while let Some(term) = proposals.first().map(|proposal| proposal.term) {
             let count = proposals.iter().take_while(|proposal| proposal.term == term).count();
             let result = submit_group(&node, term, &proposals[..count]).await;
-            let commits =
-                result.unwrap_or_else(|error| vec![future::err(error).boxed().shared(); count]);
-            for (proposal, commit) in proposals.drain(..count).zip(commits) {
-                proposal.accepted.send(commit).ok();
+            for (index, proposal) in proposals.drain(..count).enumerate() {
+                let commit = result.as_ref().map(|commits| commits[index].clone());
+                proposal.accepted.send(commit.map_err(Clone::clone)).ok();
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The worker that changes the log's files, in order and with group commit, and the one that purges them.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use kairn_coordinator::{
     generations::GenerationVector,
@@ -20,6 +20,13 @@ use crate::{
 };
 
 const MAX_GROUP_SIZE: usize = 1024;
+/// Once two writes in a row take this long, the next one starts only after a *commit delay*. The entries that
+/// the last commit causes arrive a round trip later, and would otherwise wait for a whole further write.
+/// See `journal/slow-replicas.md`.
+const MIN_SLOW_WRITE: Duration = Duration::from_millis(500);
+/// The commit delay is this part of a write's duration.
+const COMMIT_DELAY_DIVISOR: u32 = 16;
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) enum Operation {
     Append(Vec<Entry>),
@@ -77,7 +84,7 @@ impl Writer {
         mut queue: mpsc::UnboundedReceiver<(Operation, Callback)>,
         lifecycle: Lifecycle,
     ) {
-        let mut group = Vec::new();
+        let (mut group, mut previous_duration) = (Vec::new(), Duration::ZERO);
         while let Some(1..) = lifecycle.run(queue.recv_many(&mut group, MAX_GROUP_SIZE)).await {
             let (operations, callbacks): (Vec<_>, Vec<_>) = group.drain(..).unzip();
             let start = *self.times.lock().start.insert(Instant::now());
@@ -88,9 +95,14 @@ impl Writer {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
-            *self.times.lock() = WriteTimes { last_duration: start.elapsed(), start: None };
+            let last_duration = start.elapsed();
+            *self.times.lock() = WriteTimes { last_duration, start: None };
             self.durable_log_id.send_replace(self.last_log_id);
             callbacks.into_iter().for_each(|callback| callback());
+            let duration = last_duration.min(mem::replace(&mut previous_duration, last_duration));
+            if duration >= MIN_SLOW_WRITE {
+                tokio::time::sleep(MAX_COMMIT_DELAY.min(duration / COMMIT_DELAY_DIVISOR)).await;
+            }
         }
     }
 

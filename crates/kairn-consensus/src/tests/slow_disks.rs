@@ -145,3 +145,34 @@ async fn commits_and_rejoins_in_one_term_however_long_a_needed_follower_syncs() 
         assert_eq!(cluster.get_status(leader).term, term, "delay_ms is {delay_ms}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_follows_a_commit_waits_for_one_slow_sync_beside_other_entries() {
+    let mut cluster = Cluster::launch(3).await;
+    let leader = cluster.wait_for_leader().await;
+    let (followers, consensus) =
+        (cluster.list_followers(leader), cluster.get_consensus(leader).clone());
+    cluster.kill(followers[0]).await;
+    set_sync_delays(&cluster, &followers[1..], 3500);
+    let propose_steadily = async {
+        loop {
+            drop(consensus.propose(vec![1].into()));
+            sleep_ms(100).await;
+        }
+    };
+    let measure_commits = async {
+        let mut durations = Vec::new();
+        for _ in 0..6 {
+            let start = tokio::time::Instant::now();
+            consensus.propose(vec![2].into()).await.unwrap();
+            durations.push(start.elapsed());
+        }
+        durations
+    };
+    let durations = tokio::select! {
+        biased;
+        durations = measure_commits => durations,
+        () = propose_steadily => unreachable!(),
+    };
+    assert!(durations[2..].iter().all(|it| it.as_millis() < 4000), "{durations:?}");
+}

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kairn_protocol::{BatchId, Entry, LogIndex, decode};
+use kairn_protocol::{BatchId, Entry, LogIndex, decode, encode};
 
 use super::propose_entry;
 use crate::{ReplicaError, node::Node};
@@ -17,14 +17,24 @@ const ANNOUNCEMENT_BIT: u64 = 1 << 63;
 const MAX_CONTROL_ENTRY_BYTES: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns once the close is committed. A failed proposal may commit too, so commands wait until then.
+/// Returns once the close is committed, or the majority is lost. A failed proposal may be missing from the
+/// log, so commands wait until the close is in it.
 pub(super) async fn close_funding(node: &Node, batch_id: BatchId) {
-    let _gate = node.proposals.gate.lock().await;
-    for batch_id in [BatchId(batch_id.0 | ANNOUNCEMENT_BIT), batch_id] {
-        while propose_entry(node, &Entry::CloseFunding { batch_id }).await.is_err() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+    let gate = node.proposals.gate.lock().await;
+    let announcement = Entry::CloseFunding { batch_id: BatchId(batch_id.0 | ANNOUNCEMENT_BIT) };
+    while propose_entry(node, &announcement).await.is_err() {
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
+    let commit = loop {
+        match node.consensus.append_payload(encode(&Entry::CloseFunding { batch_id }).into()).await
+        {
+            Ok(commit) => break commit,
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    };
+    drop(gate);
+    // After an error the entry stays in the log until the term ends, and commits once a majority answers.
+    let _ = commit.await;
 }
 
 /// Closes the batch, if any, that the log announces after its last command and close.
