@@ -84,6 +84,7 @@ pub struct Pacer {
     unanswered: VecDeque<Instant>,
     base_round_trip: WindowedMinimum,
     recent_round_trip: WindowedMinimum,
+    last_round_trip: Duration,
 }
 
 impl Pacer {
@@ -105,6 +106,11 @@ impl Pacer {
         while self.unanswered.pop_front_if(|time| *time <= send_time).is_some() {}
         self.base_round_trip.record_sample(now - send_time, BASE_PERIOD, now);
         self.recent_round_trip.record_sample(now - send_time, RECENT_PERIOD, now);
+        self.last_round_trip = now - send_time;
+    }
+
+    pub fn get_last_round_trip(&self) -> Duration {
+        self.last_round_trip
     }
 
     fn get_base_round_trip(&self) -> Duration {

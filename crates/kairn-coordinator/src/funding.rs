@@ -20,6 +20,9 @@ const MAX_READABLE_TIMEOUTS: u64 = 3;
 const MAX_ANSWERED_TIMEOUTS: u64 = 2;
 /// A dealer with 30% of an opening's trades then has over a microsecond for each.
 const EXTENSION_MS_PER_MILLION_TRADES: u64 = 400;
+/// A shorter commit does not extend the timeout, and a longer one only by the maximum.
+const MIN_COMMIT_EXTENSION_MS: u64 = 500;
+const MAX_COMMIT_EXTENSION_MS: u64 = 10_000;
 /// The shorter timeout is this fraction of the funding timeout.
 const SHORT_TIMEOUT_DIVISOR: u64 = 4;
 /// The number of batches with the shorter timeout, after a member's second, third, and any later miss.
@@ -45,6 +48,15 @@ impl FundingAnswers {
             if self.batch_id == batch_id { self.joined_count / 1_000_000 } else { 0 };
         million_count * EXTENSION_MS_PER_MILLION_TRADES
     }
+}
+
+/// Returns what the funding timeout gains while a commit takes `commit_duration_ms`. A member learns only at a
+/// commit that another command, such as its standby's renewal request, has taken the sequence of its answer.
+pub(crate) fn compute_commit_extension_ms(commit_duration_ms: u64) -> u64 {
+    if commit_duration_ms < MIN_COMMIT_EXTENSION_MS {
+        return 0;
+    }
+    commit_duration_ms.min(MAX_COMMIT_EXTENSION_MS)
 }
 
 /// The batch whose funding closes next, at one monotonic time.

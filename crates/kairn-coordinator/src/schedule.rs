@@ -8,7 +8,7 @@ use kairn_protocol::{BatchId, HistoryEpochId, PipelineState, limits::MAX_BATCHES
 
 use crate::{
     clock::MajorityTime,
-    funding::{FundingAnswers, FundingTimers, FundingView},
+    funding::{FundingAnswers, FundingTimers, FundingView, compute_commit_extension_ms},
 };
 
 /// The time after which a proposal that has not been applied is repeated.
@@ -37,6 +37,8 @@ pub struct PipelineView {
     pub max_collection_ms: Option<u64>,
     pub batch_interval_ms: u64,
     pub funding_timeout_ms: u64,
+    /// How long the leader's last entry of commands took to commit.
+    pub commit_duration_ms: u64,
     /// The last batch whose funding calls members can read. It decreases during an outage.
     pub last_called: BatchId,
     /// The last batch in which nobody is short, or all awaited members have answered.
@@ -164,7 +166,9 @@ impl Scheduler {
         let batch_id = view.pipeline.last_closed.next();
         self.funding.poll(&FundingView {
             batch_id,
-            timeout_ms: view.funding_timeout_ms + answers.compute_extension_ms(batch_id),
+            timeout_ms: view.funding_timeout_ms
+                + answers.compute_extension_ms(batch_id)
+                + compute_commit_extension_ms(view.commit_duration_ms),
             last_called: view.last_called,
             can_close: view.pipeline.last_settled == view.pipeline.last_closed,
             answers,
@@ -319,6 +323,19 @@ mod tests {
                 .is_empty()
         });
         assert_eq!(closing_ms, Some(6_000));
+    }
+
+    #[test]
+    fn funding_timeout_grows_by_a_slow_commit() {
+        for (commit_duration_ms, expected_ms) in [(400, 2_000), (3_500, 5_500), (60_000, 12_000)] {
+            let view = PipelineView { commit_duration_ms, ..make_view(1, 0, 0) };
+            let (mut scheduler, close) =
+                (Scheduler::default(), Action::CloseFunding { batch_id: BatchId(1) });
+            let mut times_ms = (0..20_000).step_by(100);
+            let closing_ms =
+                times_ms.find(|it| poll_at(&mut scheduler, &view, *it).contains(&close));
+            assert_eq!(closing_ms, Some(expected_ms));
+        }
     }
 
     #[test]

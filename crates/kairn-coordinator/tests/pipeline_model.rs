@@ -99,6 +99,7 @@ fn replay_log(log: &[Action]) -> Replay {
         max_collection_ms: ledger.admission().get_max_collection_ms(),
         batch_interval_ms: STEP_MS,
         funding_timeout_ms: STEP_MS,
+        commit_duration_ms: 0,
         last_called: BatchId(frozen),
         // Even batches are funded at once, and odd ones wait for the timeout.
         last_funded: BatchId(frozen.min(settled + 1) & !1),

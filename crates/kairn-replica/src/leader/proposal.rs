@@ -229,6 +229,11 @@ impl ProposalQueue {
         self.wake_proposer(queues, now);
     }
 
+    /// Returns how long the last entry took to commit.
+    pub fn get_commit_duration(&self) -> Duration {
+        self.queues.lock().pacer.get_last_round_trip()
+    }
+
     /// Returns whether even the fastest recent commit was slow.
     pub fn is_congested(&self) -> bool {
         !self.queues.lock().pacer.get_excess_delay().is_zero()

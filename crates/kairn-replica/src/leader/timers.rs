@@ -35,7 +35,8 @@ impl BatchTimers {
         };
         let is_funding = view.last_called > view.pipeline.last_closed;
         let last_called = node.consensus.compute_network_progress().last_called;
-        let view = PipelineView { last_called, ..view };
+        let commit_duration_ms = node.proposals.get_commit_duration().as_millis() as u64;
+        let view = PipelineView { last_called, commit_duration_ms, ..view };
         let mut plan = self.scheduler.poll(&view, &node.funding_answers.lock(), now);
         if is_funding {
             plan.wake_after_ms = plan.wake_after_ms.min(FUNDING_POLL_INTERVAL_MS);
