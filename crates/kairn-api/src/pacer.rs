@@ -21,8 +21,6 @@ const RECENT_PERIOD: Duration = Duration::from_millis(25);
 const MIN_PERIOD_SAMPLES: usize = 3;
 /// A slower path counts as congested, so that a lasting overload cannot become the base.
 const MAX_BASE_ROUND_TRIP: Duration = Duration::from_millis(80);
-/// The later hops' own intervals cause up to this standing delay.
-const TOLERATED_DELAY: Duration = Duration::from_millis(3);
 /// The messages that may be unanswered beyond those of one base round trip.
 const WINDOW_SLACK: usize = 2;
 /// A hop that gets no answers still sends at its longest interval, and forgets the oldest messages.
@@ -36,7 +34,9 @@ pub struct PacerLimits {
     /// The same while one is unanswered.
     pub busy_interval: Duration,
     pub max_interval: Duration,
-    /// The percentage of the standing delay that is added to the interval.
+    /// The standing delay that the later hops' own intervals and the path's jitter cause without congestion.
+    pub tolerated_delay: Duration,
+    /// The percentage of any further standing delay that is added to the interval.
     pub backoff_percent: u32,
 }
 
@@ -117,9 +117,9 @@ impl Pacer {
         self.base_round_trip.get_minimum().min(MAX_BASE_ROUND_TRIP)
     }
 
-    /// Returns the standing delay beyond [`TOLERATED_DELAY`], which is zero unless the path is congested.
+    /// Returns the standing delay beyond `tolerated_delay`, which is zero unless the path is congested.
     pub fn get_excess_delay(&self) -> Duration {
-        let expected = self.get_base_round_trip() + TOLERATED_DELAY;
+        let expected = self.get_base_round_trip() + self.limits.tolerated_delay;
         self.recent_round_trip.get_minimum().saturating_sub(expected)
     }
 
@@ -172,6 +172,7 @@ mod tests {
         idle_interval: Duration::ZERO,
         busy_interval: Duration::from_millis(4),
         max_interval: Duration::from_millis(32),
+        tolerated_delay: Duration::from_millis(3),
         backoff_percent: 200,
     };
 

@@ -16,6 +16,7 @@ const GROUP_PACING: PacerLimits = PacerLimits {
     idle_interval: Duration::ZERO,
     busy_interval: Duration::from_millis(5),
     max_interval: Duration::from_millis(32),
+    tolerated_delay: Duration::from_millis(9),
     backoff_percent: 300,
 };
 /// As many rows may be in flight as were answered in this period. Under overload the leader's queue then holds

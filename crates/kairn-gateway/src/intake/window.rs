@@ -29,6 +29,7 @@ const TURN_BYTES: usize = 32 << 10;
 
 /// The longest time between two bundles while commands wait.
 const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(12);
+const TOLERATED_BUNDLE_DELAY: Duration = Duration::from_millis(7);
 const BUNDLE_BACKOFF_PERCENT: u32 = 100;
 
 /// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows,
@@ -190,6 +191,7 @@ impl Window {
             idle_interval: Duration::ZERO,
             busy_interval: interval.min(MAX_BUNDLE_INTERVAL),
             max_interval: MAX_BUNDLE_INTERVAL,
+            tolerated_delay: TOLERATED_BUNDLE_DELAY,
             backoff_percent: BUNDLE_BACKOFF_PERCENT,
         };
     }

@@ -52,6 +52,7 @@ const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest time between two entries while commands wait and the windows have room.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(12);
+const TOLERATED_COMMIT_DELAY: Duration = Duration::from_millis(3);
 const ENTRY_BACKOFF_PERCENT: u32 = 100;
 /// Once every entry is committed, the next waits only this long for each command of the last one. Below
 /// 4,000 commands a second the replicas are nearly idle, so the leader then proposes at once.
@@ -337,6 +338,7 @@ async fn propose_entries(
         idle_interval: interval,
         busy_interval: interval,
         max_interval: MAX_ENTRY_INTERVAL,
+        tolerated_delay: TOLERATED_COMMIT_DELAY,
         backoff_percent: ENTRY_BACKOFF_PERCENT,
     });
     windows.lock().max_settlement_bytes = count_backlog_trades(node) as u64 * TYPICAL_TRADE_BYTES;
