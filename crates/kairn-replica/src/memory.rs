@@ -18,6 +18,8 @@ const BLOCK_BYTES: u64 = 1 << 20;
 const MAX_BLOCK_COUNT: u64 = 512;
 /// A burst needs arrays of many megabytes, which scattered small blocks cannot serve.
 const BURST_BLOCK_BYTES: usize = 32 << 20;
+/// A member may never end its outage, so a burst gets at most this fraction of the memory ahead.
+const BURST_MEMORY_DIVISOR: u64 = 8;
 const PAGE_BYTES: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
     let min_count = node.config.tuning.min_prefault_bytes / BLOCK_BYTES;
     let max_count = min_count.max(MAX_BLOCK_COUNT);
+    let memory_limit = node.environment.read_memory_limit().unwrap_or(0);
+    let max_burst_bytes = (memory_limit / BURST_MEMORY_DIVISOR) as usize;
     let mut touched_count = 0;
     loop {
         crate::watch::wait_until(&node.is_serving, |is_serving| *is_serving).await;
@@ -39,7 +43,7 @@ pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
             drop(std::hint::black_box(blocks));
             touched_count = block_count;
         }
-        touch_free_memory(node.burst_bytes.swap(0, Ordering::Relaxed));
+        touch_free_memory(node.burst_bytes.swap(0, Ordering::Relaxed).min(max_burst_bytes));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
