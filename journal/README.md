@@ -127,6 +127,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [An independent check of three changes of 0.7.0](independent-check-0.7.md)
 - [A check of the active set](active-set-check.md)
 - [The independent check](independent-check.md)
+- [The connector, a first client, and the earlier bugs under rules 6](connector-check.md)
 - [An independent check of the promises](promise-check.md)
 - [The promise check rewound the clock too early](promise-check-clock-repair.md)
 - [Checks that had become weaker](restored-checks.md)

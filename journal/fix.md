@@ -72,6 +72,9 @@ rules 5, without LTO or TLS. The other 26 cores and the disk were busy with buil
 | 60,000 | 5 | | | 16.0 | 51.7 | |
 | 100,000 | 3 | | | 10.9 | 29.6 | |
 
+Under rules 6, with 10 s batches and a load average of 120 to 170, eight alternating pairs of 10 s at 12,000 trades/s added 3.7, 2.7, 3.6, 4.3, 2.6, 3.6, 4.0 and 2.6 ms
+at the median. The API's own median was 5.8 to 7.6 ms, and FIX's p99 20 to 78 ms.
+
 The limit is one sync and two loopback hops, about 0.5 ms. The rest is probably the 1 ms between batches, which the timer rounds up, and the wait for a sync
 that has already started; neither was timed by itself. The connector took 0.8 cores at 12,000/s and 1.1 at 100,000/s, in under 60 MB. At the lower rate
 half of that is the kernel, mostly waking threads, and parsing is about 3%.

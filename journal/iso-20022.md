@@ -60,8 +60,23 @@ The connector's directories, one run each. Each trade gets a sese.024 and a sese
 | 10,000 files of one message | 1.2 s | 2.1 s | |
 | 500,000 in one file, events after each 100,000; a new process | 27.1 s | 28.5 s | 130 MiB |
 
-The last row is the present design: 17,600 trades a second for a long file, with 35,000 messages a second written. So on this loaded machine the connector
-reads a long file at less than the target. One thread parses each message twice and writes two for it, and was busy for 24.6 s of the 28.5 s.
+The last row was the first design: 17,600 trades a second for a long file, with 35,000 messages a second written. That is below the target.
+One thread parsed each message twice and wrote two for it, and was busy for 24.6 s of the 28.5 s.
+
+### Parsing beside the replies
+
+`perf` gave about half of that thread to the two passes. Both now run on a second thread, at most 20,000 messages ahead, and the first pass converts no message.
+The writer also scans paths as bytes, and reuses its buffer. These changes were measured only together.
+
+One file of 500,000 sese.023, until the last sese.025, under rules 6. The programs alternated on 20 cores of a machine with a load average of 65 to 92:
+
+| | trades a second, three runs | CPU | peak memory |
+|---|---|---|---|
+| one thread | 19,200; 20,400; 18,900 | 21 to 23 s | 135 MiB |
+| **two threads** | 29,100; 25,700; 25,500 | 19 to 22 s | 166 MiB |
+
+Each trade is one message read and two written. The gain is the overlap: the CPU time hardly changed, so the writer's changes gave less than its share of the profile suggested.
+A long file's first pass still precedes all other work on it. Storing the parsed messages would save the second pass, but not that wait, and was not built.
 
 ## What went wrong
 
