@@ -7,7 +7,13 @@ from collections import Counter
 from kairn import AcceptedTrade
 
 from .history import History, get_root_id, get_terms
-from .record import Command, is_date_rejection, is_held_row, is_suspension_rejection
+from .record import (
+    DISTRIBUTION_ID_PREFIX,
+    Command,
+    is_date_rejection,
+    is_held_row,
+    is_suspension_rejection,
+)
 from .report import Report
 from .trade_states import list_unmatched_cancellations
 
@@ -104,7 +110,8 @@ def check_accepted_trades(history: History, report: Report) -> None:
         check("Atomicity", "one outcome for both", outcomes[0] == outcomes[1], trade, outcomes)
         check("Liveness", "an outcome", number in history.outcomes, trade)
         for bic, send_time in zip(parties, send_times, strict=True):
-            if history.record.members[bic].requires_match:
+            is_distribution = trade.trade_id.startswith(DISTRIBUTION_ID_PREFIX)
+            if history.record.members[bic].requires_match and not is_distribution:
                 is_matched = send_time <= history.get_settlement_time(trade.trade_id)
                 check("Matching", "an earlier own submission", is_matched, trade, send_time)
     report.totals.update(f"{status} trades" for status, _ in history.outcomes.values())
@@ -187,6 +194,7 @@ def check_cancellations(history: History, report: Report) -> None:
             has_consent = (
                 len({request.member for request in own_requests}) == 2
                 or (bool(own_requests) and trade.trade_number in unmatched_cancellations)
+                or trade.isin in history.record.retired_isins
                 or any(is_closed_out(history, trade, request) for request in own_requests)
                 or any(history.get_outcome(it)[0] == "cancelled" for it in predecessors)
             )

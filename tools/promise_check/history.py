@@ -145,13 +145,20 @@ class History:
             self.first_attempts.setdefault(command.key, command)
             if command.outcome in ("applied", "rejected") and record.is_durable(command.end):
                 self.answers.setdefault(command.key, []).append(command)
+        # Both are by action.
+        self._sent: dict[str, list[Command]] = defaultdict(list)
+        self._applied: dict[str, list[Command]] = defaultdict(list)
+        for command in self.first_attempts.values():
+            self._sent[command.action].append(command)
+        for command, *_ in self.answers.values():
+            if command.outcome == "applied":
+                self._applied[command.action].append(command)
 
     def list_sent(self, action: str) -> list[Command]:
-        return [command for command in self.first_attempts.values() if command.action == action]
+        return self._sent[action]
 
     def list_applied(self, action: str) -> list[Command]:
-        commands = (answers[0] for answers in self.answers.values())
-        return [item for item in commands if item.action == action and item.outcome == "applied"]
+        return self._applied[action]
 
     def get_outcome(self, trade_id: str) -> tuple[str, int | None]:
         trade = self.trades.get(trade_id)

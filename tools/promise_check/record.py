@@ -11,6 +11,7 @@ from kairn.models import Projection
 
 CURRENCY = "EUR"
 BATCH_INTERVAL_MS = 1000
+DISTRIBUTION_ID_PREFIX = "KDIST/"
 
 # "refused" is an error of the node, which says nothing about the ledger.
 Outcome = Literal["applied", "rejected", "refused", "unknown"]
@@ -185,6 +186,7 @@ class Record:
     batch_reads: list[BatchRead] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
     suspensions: list[Suspension] = field(default_factory=list)
+    retired_isins: list[str] = field(default_factory=list)
     day_end: DayEnd | None = None
     observations: list[Observation] = field(default_factory=list)
     # For the start and each recovery: a time at which the standing cap on cash was 0, and the last

@@ -32,6 +32,7 @@ PROMISES = {
     "Splits": "Only the seller splits a trade, once, into two children with its exact totals.",
     "Projection": "The projected nets, shortfall and surplus are exact, and not stale.",
     "Defaults": "A defaulter cannot withdraw, and only its counterparty cancels alone.",
+    "Servicing": "A blocked bond settles nothing, pays its holders once, and is then retired.",
     "Quorum": "With a quorum, a command needs its approvals, and applies once.",
     "Takeover": "A standby takes over by itself, but not in an outage, and sends its copies.",
     "SingleActiveNode": "A restarted node is active, and nothing from a superseded one applies.",

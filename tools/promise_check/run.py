@@ -70,6 +70,7 @@ from .replica_faults import (
     overlap_replica_faults,
 )
 from .report import Report
+from .servicing_faults import redeem_bond
 from .takeover_faults import (
     TAKEOVER_FAULTS,
     follow_takeovers,
@@ -90,6 +91,7 @@ CONSECUTIVE_FAULTS: list[Fault] = [
     reach_pair_quota,
     replace_replicas_during_pause,
     replace_replica,
+    redeem_bond,
     crash_leaders_at_day_end,
     lose_active_disk_in_outage,
     restore_backup,
@@ -263,7 +265,7 @@ class Run:
 class RecoveryRun(Run):
     """Alternates a loss of data with another fault, to repeat the races of a recovery."""
 
-    untested_promises = ("Quotas", "ReplicaChanges", "ActiveSet", "Quorum")
+    untested_promises = ("Quotas", "ReplicaChanges", "ActiveSet", "Servicing", "Quorum")
 
     def _inject_faults_until(self, deadline: float) -> None:
         injector = Injector(self.recorder, self._fork_generator())
@@ -310,6 +312,7 @@ class RemoteRun(Run):
         "Quotas",
         "ReplicaChanges",
         "ActiveSet",
+        "Servicing",
         "Quorum",
         "Takeover",
     )

@@ -44,7 +44,7 @@ TERMS = {"trade_date": TRADE_DATE, "buyer": "A", "seller": "B", "isin": "X", "qu
 TRADE_IDS = ("SETTLED", "HELD", "CANCELLED", "SHORT")
 OBSERVED_PROMISES = [
     *("History", "Restore", "Outbox", "Quotas", "ReplicaChanges"),
-    *("Defaults", "Quorum", "Takeover", "ActiveSet"),
+    *("Defaults", "Servicing", "Quorum", "Takeover", "ActiveSet"),
 ]
 # test_business_day_checks.py has a record for their rules.
 BUSINESS_DAY_PROMISES = ["Dates", "Calendar", "Kinds", "Successors", "Splits", "Projection"]

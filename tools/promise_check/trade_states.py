@@ -12,7 +12,12 @@ from kairn import (
     SuspensionChanged,
     TradeAccepted,
 )
-from kairn.events import CancelledWithPredecessor, TradeSplit
+from kairn.events import (
+    CancelledByRetirement,
+    CancelledWithPredecessor,
+    InstrumentsChanged,
+    TradeSplit,
+)
 
 from .history import History, MemberHistory
 
@@ -33,12 +38,16 @@ class TradeStates:
         self._unmatched: set[int] = set()
         # Cancelled or split, though no statement has listed them yet.
         self._ending: set[int] = set()
+        # By ISIN.
+        self._statuses: dict[str, str] = {}
         # Both are by `is_own`.
         self._held: dict[bool, set[int]] = defaultdict(set)
         self._cancel_requests: dict[bool, set[int]] = defaultdict(set)
 
     def is_blocked(self, number: int) -> bool:
-        """Return whether the trade is unmatched, held, cancelled or split."""
+        """Return whether the trade is unmatched, held, cancelled or split, or its instrument blocked."""
+        if self._statuses.get(self.member.trades[number].isin, "active") != "active":
+            return True
         groups = (self._unmatched, self._ending, *self._held.values())
         return any(number in group for group in groups)
 
@@ -58,9 +67,12 @@ class TradeStates:
                         instructed.update(numbers)
                 self._ending.add(event.trade_number)
                 return [event.trade_number, *numbers]
-            case CancelledWithPredecessor():
+            case CancelledWithPredecessor() | CancelledByRetirement():
                 self._ending.add(event.trade_number)
                 return [event.trade_number]
+            case InstrumentsChanged():
+                self._statuses.update(dict.fromkeys(event.isins, event.status))
+                return [number for number, it in self.pending.items() if it.isin in event.isins]
             case Instructed():
                 self._apply_instruction(event)
                 return [event.trade_number]
