@@ -6,7 +6,7 @@ from datetime import date
 
 from kairn import Balances, Deposited, Settled, Withdrawn
 
-from .history import History, sum_transfers
+from .history import History, compute_balance_changes, sum_transfers
 from .record import CURRENCY
 from .report import Report
 
@@ -25,14 +25,10 @@ def check_balances(history: History, report: Report) -> None:
         states = {(batch_id, state)}
         for event in member.events:
             if isinstance(event, Settled):
-                balances.update(sum_transfers(event))
                 batch_id = event.batch_id
-            elif isinstance(event, Deposited):
-                balances[event.asset] += event.amount
-            elif isinstance(event, Withdrawn):
-                balances[event.asset] -= event.amount
-            else:
+            elif not isinstance(event, Deposited | Withdrawn):
                 continue
+            balances.update(compute_balance_changes(event))
             state = frozenset(item for item in balances.items() if item[1])
             states.add((batch_id, state))
             is_covered = min(balances.values(), default=0) >= 0
@@ -188,4 +184,10 @@ def check_commands(history: History, report: Report) -> None:
             credit_count = sum(answer.value or 0 for answer in answers)
             check("CommandsOnce", "one reported credit", credit_count <= 1, answers)
         report.totals.update(f"{answer.outcome} commands" for answer in answers[:1])
+    for bic, settings in history.record.members.items():
+        if settings.sweep_threshold is not None and history.record.day_end:
+            # One withdrawal has no command.
+            sweeps = [key for key in event_counts if key[:3] == (bic, "withdraw", CURRENCY)]
+            if len(sweeps) == 1 and event_counts[sweeps[0]] == 1:
+                del event_counts[sweeps[0]]
     check("CommandsOnce", "a command for each event", not event_counts, event_counts)

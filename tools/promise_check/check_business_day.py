@@ -3,8 +3,10 @@
 import math
 from datetime import UTC, date, datetime, time
 
-from .history import History, get_terms
-from .record import Record
+from kairn import Settled
+
+from .history import History, compute_balance_changes, get_terms
+from .record import CURRENCY, Record
 from .report import Report
 
 
@@ -54,10 +56,24 @@ def check_splits(history: History, report: Report) -> None:
         check("Splits", "the answered children", numbers[:1] == [command.value], command, numbers)
 
 
+def check_sweeps(history: History, report: Report) -> None:
+    """The day's last batch leaves the threshold. `check_commands` reports any further withdrawal."""
+    for bic, member in history.members.items():
+        if (threshold := history.record.members[bic].sweep_threshold) is None:
+            continue
+        balance = 0
+        for event in member.events:
+            balance += compute_balance_changes(event)[CURRENCY]
+            if isinstance(event, Settled) and event.is_last_of_day:
+                report.check_rule("Sweep", "the threshold", balance == threshold, bic, balance)
+
+
 def check_calendar(history: History, report: Report) -> None:
     record, check = history.record, report.check_rule
     if (day_end := record.day_end) is None:
         return
+    # With a sweep, a closed batch follows the day's last open one.
+    has_sweeps = any(it.sweep_threshold is not None for it in record.members.values())
     for bic, member in history.members.items():
         last_batches = [
             item.batch_id for item in member.settlements.values() if item.is_last_of_day
@@ -71,7 +87,9 @@ def check_calendar(history: History, report: Report) -> None:
             # A batch freezes between its scheduled close and the time when it is seen to settle.
             start = member.calls[batch_id].close_time_ms / 1000 - record.start_time
             evidence = (bic, batch_id, last_batch, start, end, day_end)
-            if batch_id < last_batch:
+            if has_sweeps and batch_id == last_batch - 1:
+                is_right = end >= day_end.cutoff_time and not event.is_closed
+            elif batch_id < last_batch:
                 is_right = start < day_end.cutoff_time and not event.is_closed
             elif batch_id == last_batch:
                 is_right = end >= day_end.cutoff_time

@@ -5,9 +5,9 @@ from collections import Counter, defaultdict
 from datetime import date
 from typing import NamedTuple
 
-from kairn import Deposited, Event, FundingCalled, Settled, TradeAccepted, Withdrawn
+from kairn import Event, FundingCalled, Settled, TradeAccepted
 
-from .history import History, MemberHistory, compute_net, get_root_id, sum_transfers
+from .history import History, MemberHistory, compute_balance_changes, compute_net, get_root_id
 from .record import ProjectionRead
 from .report import Report
 from .trade_states import TradeStates
@@ -38,11 +38,10 @@ class ProjectionModel:
 
     def apply_event(self, event: Event) -> None:
         numbers = self.states.apply_event(event)
+        self.balances.update(compute_balance_changes(event))
         match event:
             case TradeAccepted():
                 self._pending_ids.add(event.trade.trade_id)
-            case Deposited() | Withdrawn():
-                self.balances[event.asset] += event.amount * (1 - 2 * isinstance(event, Withdrawn))
             case FundingCalled():
                 self.last_frozen = event.batch_id
                 joined = self.member.new_numbers[event.batch_id].difference(event.withdrawn)
@@ -54,7 +53,6 @@ class ProjectionModel:
                     self._due_date = result.business_date
             case Settled():
                 self.last_settled = event.batch_id
-                self.balances.update(sum_transfers(event))
         if isinstance(event, FundingCalled | Settled):
             self._pending_ids = {get_root_id(it.trade_id) for it in self.states.pending.values()}
             self._groups.clear()

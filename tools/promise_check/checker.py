@@ -85,6 +85,7 @@ def check_record(record: Record) -> Report:
         check_business_day.check_optional_terms,
         check_business_day.check_splits,
         check_business_day.check_calendar,
+        check_business_day.check_sweeps,
         check_projections,
         check_streams,
         check_minority_refusal,

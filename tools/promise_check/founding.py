@@ -25,7 +25,10 @@ ORDINARY_MEMBERS = {
     STOPPING_MEMBER: MemberSettings(),
 }
 # In the order of their member ids.
-MEMBERS = ORDINARY_MEMBERS | dict.fromkeys(MARKET_MEMBERS, MemberSettings(requires_match=True))
+MEMBERS = ORDINARY_MEMBERS | {
+    MARKET_SELLER: MemberSettings(requires_match=True),
+    MARKET_BUYER: MemberSettings(requires_match=True, sweep_threshold=10**12),
+}
 STANDBY_MEMBERS = (DEALER, DAILY_LIMIT_MEMBER, STOPPING_MEMBER)
 FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", "XS0000000025")
 # Nobody holds it until the faults have ended.
@@ -97,6 +100,8 @@ def create_member(network: RoutedNetwork, bic: str, first_port: int) -> None:
     network.run_command("operator", "admit-member", admission_path)
     limits = {"batch": settings.batch_cash_limit, "daily": settings.daily_cash_limit}
     funding = "".join(f"{name}_cash_limit = {limit}\n" for name, limit in limits.items() if limit)
+    if settings.sweep_threshold is not None:
+        funding += f"sweep_threshold = {settings.sweep_threshold}\n"
     for index, node in enumerate(list_member_nodes(bic)):
         config_path, is_standby = network.get_config_path(node), node != primary_node
         if is_standby:

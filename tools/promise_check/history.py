@@ -5,7 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import replace
 
-from kairn import AcceptedTrade, Event, FundingCalled, Settled, Trade, TradeAccepted
+from kairn import (
+    AcceptedTrade,
+    Deposited,
+    Event,
+    FundingCalled,
+    Settled,
+    Trade,
+    TradeAccepted,
+    Withdrawn,
+)
 from kairn.events import TradeSplit
 
 from .record import CURRENCY, Command, Record
@@ -39,6 +48,14 @@ def sum_transfers(event: Settled) -> Counter[str]:
     for transfer in event.transfers:
         net[transfer.asset] += transfer.amount
     return net
+
+
+def compute_balance_changes(event: Event) -> Counter[str]:
+    if isinstance(event, Deposited | Withdrawn):
+        return Counter(
+            {event.asset: event.amount if isinstance(event, Deposited) else -event.amount}
+        )
+    return sum_transfers(event) if isinstance(event, Settled) else Counter()
 
 
 class MemberHistory:

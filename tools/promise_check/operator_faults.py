@@ -32,14 +32,14 @@ def open_next_day(injector: Injector) -> None:
 
 
 def crash_leaders_at_day_end(injector: Injector) -> None:
-    """One leader dies near the cut-off, and another near the opening."""
+    """The leader and a node with a sweep die near the cut-off, and again near the opening."""
     network, record = injector.network, injector.record
     open_next_day(injector)
     assert record.day_end is not None
     for instant in (record.day_end.cutoff_time, record.day_end.opening_time):
         leader = injector.list_replicas()[0]
         time.sleep(max(0.0, instant - record.get_time() + injector.generator.uniform(-0.3, 1.0)))
-        with network.crash_and_restart(leader):
+        with network.crash_and_restart(leader, injector.recorder.active_nodes[MARKET_BUYER]):
             pass
         network.wait_for_all_replicas()
 

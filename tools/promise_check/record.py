@@ -163,6 +163,7 @@ class MemberSettings:
     batch_cash_limit: int | None = 2**62
     daily_cash_limit: int | None = None
     requires_match: bool = False
+    sweep_threshold: int | None = None
     # It has no agreement with this member, in either direction.
     unrelated_member: str | None = None
 

@@ -27,6 +27,7 @@ PROMISES = {
     "Order": "One request's new trades keep their order, and a delayed row undoes no release.",
     "Dates": "No trade settles before its date opens, also while clocks are wrong.",
     "Calendar": "A day has one last batch, and nothing settles from then until the opening.",
+    "Sweep": "A day's last batch withdraws exactly the cash above the member's threshold.",
     "Kinds": "A free delivery or a payment settles only after the debited party's submission.",
     "Successors": "A trade settles only in a later batch than all of its predecessor.",
     "Splits": "Only the seller splits a trade, once, into two children with its exact totals.",

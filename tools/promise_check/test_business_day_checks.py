@@ -7,6 +7,7 @@ import pytest
 
 from kairn import (
     AcceptedTrade,
+    Deposited,
     FundingCalled,
     Instructed,
     MatchChanged,
@@ -14,6 +15,7 @@ from kairn import (
     TradeAccepted,
     TradeResult,
     TradeWithOptions,
+    Withdrawn,
 )
 from kairn.events import RolledTrades, TradeSplit
 from kairn.models import ChildTrade, DatedAsset, ProjectedAsset, ProjectedDate, Projection
@@ -99,6 +101,7 @@ def list_violated_rules(record):
         check_business_day.check_optional_terms,
         check_business_day.check_splits,
         check_business_day.check_calendar,
+        check_business_day.check_sweeps,
         check_trades.check_holds,
         check_trades.check_cancellations,
         check_projections,
@@ -216,3 +219,11 @@ def test_submitter_cancels_alone_only_before_the_match(is_matched, expected):
     add_command(record, "A", "cancel", "SUCCESSOR", 41)
     record.pages["A"][5].events += [MatchChanged([3], is_matched), Instructed(3, "cancel", True)]
     assert list_violated_rules(record) == expected
+
+
+@pytest.mark.parametrize(("swept_amount", "expected"), [(30, False), (29, True), (31, True)])
+def test_sweep_must_leave_the_threshold(swept_amount, expected):
+    record = build_record()
+    record.members["A"].sweep_threshold = 70
+    record.pages["A"][2].events += [Deposited("EUR", 100), Withdrawn("EUR", swept_amount)]
+    assert ("the threshold" in list_violated_rules(record)) == expected

@@ -47,7 +47,15 @@ OBSERVED_PROMISES = [
     *("Defaults", "Servicing", "Quorum", "Takeover", "ActiveSet"),
 ]
 # test_business_day_checks.py has a record for their rules.
-BUSINESS_DAY_PROMISES = ["Dates", "Calendar", "Kinds", "Successors", "Splits", "Projection"]
+BUSINESS_DAY_PROMISES = [
+    "Dates",
+    "Calendar",
+    "Sweep",
+    "Kinds",
+    "Successors",
+    "Splits",
+    "Projection",
+]
 
 
 def build_pages(bic):
