@@ -13,6 +13,10 @@ use std::{
 
 use crate::{DiskSpace, File, FileSystem, file_system::get_parent_directory};
 
+/// A disk writes whole blocks of this size.
+const BLOCK_BYTES: u64 = 4096;
+
+static WRITTEN_BLOCK_COUNT: AtomicU64 = AtomicU64::new(0);
 static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
 static SYNC_US: AtomicU64 = AtomicU64::new(0);
 
@@ -21,12 +25,40 @@ pub(crate) fn get_sync_totals() -> (u64, u64) {
     (SYNC_COUNT.load(Relaxed), SYNC_US.load(Relaxed))
 }
 
+/// Returns the bytes of the file blocks that this process has changed. The kernel's counter charges a whole folio
+/// for each small append, which is up to ten times what the disk writes.
+pub(crate) fn count_written_bytes() -> u64 {
+    WRITTEN_BLOCK_COUNT.load(Relaxed) * BLOCK_BYTES
+}
+
+/// Counts the blocks of one file that reach the disk.
+#[derive(Default)]
+struct DirtyBlocks {
+    /// The index after the last block of the last write, or 0 if a sync has followed it.
+    end_index: AtomicU64,
+}
+
+impl DirtyBlocks {
+    /// Returns the number of blocks that the write changes, without the one that the write before it has left dirty.
+    fn record_write(&self, offset: u64, byte_count: u64) -> u64 {
+        let (first_index, end_index) =
+            (offset / BLOCK_BYTES, (offset + byte_count).div_ceil(BLOCK_BYTES));
+        let is_first_dirty = self.end_index.swap(end_index, Relaxed) == first_index + 1;
+        (end_index - first_index).saturating_sub(is_first_dirty.into())
+    }
+
+    fn record_sync(&self) {
+        self.end_index.store(0, Relaxed);
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LocalFileSystem;
 
 struct LocalFile {
     file: fs::File,
     path: PathBuf,
+    dirty_blocks: DirtyBlocks,
 }
 
 fn add_path<T>(result: io::Result<T>, path: &Path) -> io::Result<T> {
@@ -35,7 +67,7 @@ fn add_path<T>(result: io::Result<T>, path: &Path) -> io::Result<T> {
 
 fn open_with(path: &Path, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
     let file = add_path(options.read(true).open(path), path)?;
-    Ok(Arc::new(LocalFile { file, path: path.to_owned() }))
+    Ok(Arc::new(LocalFile { file, path: path.to_owned(), dirty_blocks: DirtyBlocks::default() }))
 }
 
 impl File for LocalFile {
@@ -58,6 +90,8 @@ impl File for LocalFile {
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let block_count = self.dirty_blocks.record_write(offset, bytes.len() as u64);
+        WRITTEN_BLOCK_COUNT.fetch_add(block_count, Relaxed);
         add_path(self.file.write_all_at(bytes, offset), &self.path)
     }
 
@@ -71,6 +105,7 @@ impl File for LocalFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let (start, result) = (Instant::now(), self.file.sync_data());
+        self.dirty_blocks.record_sync();
         SYNC_COUNT.fetch_add(1, Relaxed);
         SYNC_US.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
         add_path(result, &self.path)
@@ -167,5 +202,18 @@ impl FileSystem for LocalFileSystem {
         });
         add_path(result, path)?;
         Ok(Box::new(directory))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_that_two_appends_share_counts_twice_only_with_a_sync_between_them() {
+        let blocks = DirtyBlocks::default();
+        assert_eq!([blocks.record_write(0, 5_000), blocks.record_write(5_000, 100)], [2, 0]);
+        blocks.record_sync();
+        assert_eq!([blocks.record_write(5_100, 100), blocks.record_write(5_200, 4_000)], [1, 1]);
     }
 }

@@ -9,7 +9,7 @@ use nix::sys::{
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Environment, Threading};
+use crate::{Environment, Threading, local_file_system::count_written_bytes};
 
 /// Returns a token that SIGTERM or SIGINT cancels. It must be called inside a tokio runtime.
 pub fn watch_shutdown_signals() -> io::Result<CancellationToken> {
@@ -34,12 +34,11 @@ impl Environment {
         }
     }
 
-    /// Returns the bytes that the process has written to disks; 0 in a simulation.
+    /// Returns the bytes that the process has written to files, in whole blocks; 0 in a simulation.
     pub fn measure_written_bytes(&self) -> u64 {
-        const BLOCK_BYTES: u64 = 512;
-        match (self.threading, getrusage(UsageWho::RUSAGE_SELF)) {
-            (Threading::Threads, Ok(usage)) => usage.block_writes() as u64 * BLOCK_BYTES,
-            _ => 0,
+        match self.threading {
+            Threading::Threads => count_written_bytes(),
+            Threading::Inline => 0,
         }
     }
 }
