@@ -2,13 +2,16 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::Fuse};
+use futures::{
+    FutureExt,
+    future::{Fuse, maybe_done},
+};
 use kairn_client::EventPage;
 use kairn_outbox::KnownTrade;
 use kairn_protocol::{
     BatchId, CertificateError, Genesis, Identity, LogIndex, Parameters, ReplicaId,
 };
-use tokio::time::Instant;
+use tokio::{sync::OwnedRwLockWriteGuard, time::Instant};
 
 use crate::{
     Books, BooksError, MemberError, Rollback,
@@ -46,6 +49,7 @@ pub(crate) async fn consume_events(
     let (mut overdue_call, mut watched_batch) = (std::pin::pin!(Fuse::terminated()), None);
     let mut newest_call = None;
     let mut received_trades = ReceivedTrades::default();
+    let mut started_page = None;
     loop {
         let progress = *context.progress.borrow();
         stream.allow_gateways(progress.is_current());
@@ -61,21 +65,41 @@ pub(crate) async fn consume_events(
             }
         }
         context.metrics.set_books_delay(None);
-        let page = tokio::select! {
-            biased;
-            page = stream.next_page() => page?,
-            replica = &mut overdue_call => {
-                tracing::info!(member = %context.member, %replica, "reading an overdue funding call");
-                context.metrics.overdue_calls.inc();
-                stream.move_to_replica(replica);
-                continue;
+        let mut page_start = Instant::now();
+        let mut application = match started_page.take() {
+            Some(application) => application,
+            None => {
+                let page = tokio::select! {
+                    biased;
+                    page = stream.next_page() => page?,
+                    replica = &mut overdue_call => {
+                        tracing::info!(member = %context.member, %replica, "reading an overdue funding call");
+                        context.metrics.overdue_calls.inc();
+                        stream.move_to_replica(replica);
+                        continue;
+                    }
+                };
+                page_start = Instant::now();
+                context.metrics.set_books_delay(Some("readers"));
+                let books = context.books.clone().write_owned().await;
+                Box::pin(maybe_done(apply_page(context, books, page)))
             }
         };
-        let (replica, page_cursors) = (page.replica, (progress.cursor, page.through_index));
+        context.metrics.set_books_delay(Some("page"));
+        application.as_mut().await;
+        let applied = application.as_mut().take_output().expect("the future has completed");
+        // The books apply the next page while the outbox takes this one.
+        if applied.allows_overlap()
+            && let Ok(books) = context.books.clone().try_write_owned()
+            && let Some(page) = stream.next_page().now_or_never()
+        {
+            let application = Box::pin(maybe_done(apply_page(context, books, page?)));
+            let _ = futures::poll!(started_page.insert(application));
+        }
+        let page_cursors = (progress.cursor, applied.page.through_index);
+        let AppliedPage { page, result, update, progress, checkpoint, last_call } = applied;
+        let replica = page.replica;
         stream_bytes += page.frames.len() as u64;
-        let page_start = Instant::now();
-        let AppliedPage { result, update, progress, checkpoint, last_call } =
-            apply_page(context, page).await;
         let BooksUpdate {
             recorded,
             notices,
@@ -186,6 +210,7 @@ fn compute_max_lag(context: &Context, last_close_ms: Option<u64>) -> Duration {
 }
 
 struct AppliedPage {
+    page: EventPage,
     /// After an error the books are already rewound, so no other task sees a partly applied page.
     result: Result<(), BooksError>,
     update: BooksUpdate,
@@ -196,15 +221,27 @@ struct AppliedPage {
     last_call: Option<(BatchId, u64)>,
 }
 
-async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
-    context.metrics.set_books_delay(Some("readers"));
-    let mut books = context.books.clone().write_owned().await;
-    context.metrics.set_books_delay(Some("page"));
+impl AppliedPage {
+    /// Returns whether the page is large, and neither changes how the next one is read nor makes a task wait for it.
+    fn allows_overlap(&self) -> bool {
+        let BooksUpdate { statements, has_funding_changed, has_epoch_changed, .. } = &self.update;
+        self.page.frames.len() > INLINE_PAGE_BYTES
+            && self.result.is_ok()
+            && statements.is_empty()
+            && !(*has_funding_changed || *has_epoch_changed)
+    }
+}
+
+async fn apply_page(
+    context: &Arc<Context>,
+    mut books: OwnedRwLockWriteGuard<Books>,
+    page: EventPage,
+) -> AppliedPage {
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
     let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
     let (identity, history_epoch) = (*context.identity.lock(), context.history_epoch);
     books.set_parameters(context.directory.get().parameters());
-    let mut apply = move || {
+    let apply = move || {
         let mut update = BooksUpdate::default();
         let result = books
             .apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update)
@@ -221,7 +258,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let last_call =
             (books.list_calls().last().map(|it| (it.call.batch_id, it.call.close_time_ms)))
                 .or(settled.map(|it| (it.batch_id, it.close_time_ms)));
-        AppliedPage { result, update, progress, checkpoint, last_call }
+        AppliedPage { page, result, update, progress, checkpoint, last_call }
     };
     if is_quick { apply() } else { context.disk.environment.run_blocking(apply).await }
 }

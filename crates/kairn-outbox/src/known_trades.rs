@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kairn_protocol::{
-    OptionalTerms, SubmissionNotice, TaggedFields, TradeKind, TradeNumber, TradeTerms,
+    OptionalTerms, SubmissionNotice, TaggedFields, TradeDate, TradeKind, TradeNumber, TradeTerms,
     limits::MAX_AMOUNT,
 };
 use rustc_hash::FxHashMap;
@@ -90,6 +90,14 @@ impl UnmatchedTrades {
         }
         let key = known.id_hash.add_date(known.trade.trade_date);
         current.insert(key, (known.number, known.trade.terms, known.optional_terms));
+    }
+
+    /// Loads the entries of the ids in a loop that is short enough for their cache misses to overlap.
+    pub fn prefetch_ids(&self, ids: impl Iterator<Item = (IdHash, TradeDate)> + Clone) {
+        for generation in self.generations.iter().filter(|it| !it.is_empty()) {
+            let keys = ids.clone().map(|(id_hash, date)| id_hash.add_date(date));
+            std::hint::black_box(keys.filter(|key| generation.contains_key(key)).count());
+        }
     }
 
     /// Removes the trade with the date and id of `row`. Returns its number, and whether it has the row's terms.

@@ -9,7 +9,7 @@ use std::{
     hash::BuildHasher,
 };
 
-use kairn_protocol::{RequestVersion, TradeDate, TradeId, TradeNumber, TradeTerms};
+use kairn_protocol::{RequestVersion, TradeDate, TradeId, TradeNumber, TradeTerms, prefetch_value};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 
@@ -102,6 +102,18 @@ impl RowTable {
 
     pub fn get_row_mut(&mut self, handle: RowHandle) -> Option<&mut QueuedRow> {
         self.rows.get_mut(handle.slot).filter(|row| row.serial == handle.serial)
+    }
+
+    /// Starts to load the rows. In a long queue, each access to a row or to its id misses the cache.
+    pub fn prefetch_rows(&self, handles: impl Iterator<Item = RowHandle>) {
+        handles.filter_map(|it| self.rows.get(it.slot)).for_each(prefetch_value);
+    }
+
+    /// Loads the entries of the ids in a loop that is short enough for their cache misses to overlap, and starts to
+    /// load their rows.
+    pub fn prefetch_ids(&self, id_hashes: impl Iterator<Item = IdHash>) {
+        let slots = Vec::from_iter(id_hashes.filter_map(|it| self.oldest_slots.get(&it).copied()));
+        slots.into_iter().filter_map(|slot| self.rows.get(slot)).for_each(prefetch_value);
     }
 
     /// Returns the handles of the rows in `slots`, in no order, and whether any slot follows those.

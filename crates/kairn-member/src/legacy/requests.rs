@@ -2,7 +2,7 @@
 
 use kairn_protocol::{Receipt, RequestKey};
 
-use crate::{MemberError, context::Context};
+use crate::{Books, MemberError, context::Context};
 
 /// Returns the result of `key` if the stream recorded it before rules 4. It waits until the books
 /// have read that part of the stream.
@@ -12,14 +12,15 @@ pub async fn find_result(
 ) -> Option<Result<Receipt, MemberError>> {
     loop {
         let mut progress = context.progress.subscribe();
-        let books = context.books.read().await;
-        if books.has_ledger_request_keys() {
-            return books.find_early_request(key).map(|first| match first.key == key {
-                true => Ok(first.result.clone()?),
+        let find_request = move |books: &Books| {
+            books.has_ledger_request_keys().then(|| books.find_early_request(key).cloned())
+        };
+        if let Some(first) = context.look_up_trades(1, find_request).await {
+            return first.map(|first| match first.key == key {
+                true => Ok(first.result?),
                 false => Err(MemberError::IdempotencyKeyReused),
             });
         }
-        drop(books);
         progress.changed().await.expect("the context holds the sender");
     }
 }

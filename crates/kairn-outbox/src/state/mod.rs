@@ -302,6 +302,9 @@ impl OutboxState {
         self.order.check_submission(start, ids)?;
         let origin = (self.order.get_version(start)?, self.groups.next_sequence);
         let (submission, caller) = Submission::new(rows.len());
+        self.rows.prefetch_ids(id_hashes.iter().copied());
+        self.unmatched
+            .prefetch_ids(id_hashes.iter().zip(&rows).map(|(id, row)| (*id, row.trade.trade_date)));
         for (index, row) in id_hashes.into_iter().zip(rows).enumerate() {
             let known = self.unmatched.take_trade(row.0, &row.1);
             let Some(handle) =

@@ -201,6 +201,8 @@ impl OutboxState {
             rows.into_iter().for_each(|(handle, _)| self.requeue_row(handle, now));
             return self.scheduler.enforce_priority();
         };
+        self.rows.prefetch_rows(rows.iter().map(|it| it.0));
+        self.rows.prefetch_ids(rows.iter().filter_map(|it| Some(self.rows.get_row(it.0)?.id_hash)));
         let mut answers = Answers { round_trip: Some(now - send_time), ..Answers::default() };
         answers.rows.reserve(rows.len());
         answers.waiters.reserve(rows.len());

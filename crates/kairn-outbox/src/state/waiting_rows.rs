@@ -60,6 +60,8 @@ impl OutboxState {
         }
         if matches!(self.phase, Phase::Active(_)) {
             let unclaimed = self.compare_rows(notices, now);
+            self.unmatched
+                .prefetch_ids(unclaimed.iter().map(|it| (it.id_hash, it.trade.trade_date)));
             unclaimed.into_iter().for_each(|known| self.unmatched.insert_trade(known, now));
         }
     }
@@ -83,6 +85,7 @@ impl OutboxState {
             return None;
         }
         self.is_checking_rows = true;
+        self.rows.prefetch_rows(self.unchecked_rows.iter().take(count).copied());
         let ids = self.unchecked_rows.drain(..count).filter_map(|handle| {
             let row = self.rows.get_row_mut(handle)?;
             row.has_waited = true;
@@ -108,9 +111,11 @@ impl OutboxState {
 
     /// Returns those of `trades` that await a match, and whose id no row has.
     fn compare_rows(&mut self, mut trades: Vec<KnownTrade>, now: Instant) -> Vec<KnownTrade> {
-        let mut disputes = BTreeMap::<_, Vec<_>>::new();
+        let (mut disputes, mut handles) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        self.rows.prefetch_ids(trades.iter().map(|known| known.id_hash));
         trades.retain(|known| {
-            let handles = Vec::from_iter(self.rows.iter_variants(known.id_hash));
+            handles.clear();
+            handles.extend(self.rows.iter_variants(known.id_hash));
             for &handle in &handles {
                 let row = self.rows.get_row(handle).expect("the handle is current");
                 let id = (row.row.trade.trade_date, row.row.trade.trade_id);

@@ -223,7 +223,11 @@ impl OpenLoop<'_> {
                 }
                 () = next_tick, if next_tick_us.is_some() => {
                     self.queue_due_trades(clock.get_time_us().max(next_tick_us.unwrap_or(0)));
-                    tokio::task::consume_budget().await;
+                    // A full request takes milliseconds, for which the tasks that this one has woken may wait.
+                    match self.unanswered.back().map(|it| it.trades.len()) {
+                        Some(MAX_SUBMISSION_TRADES) => tokio::task::yield_now().await,
+                        _ => tokio::task::consume_budget().await,
+                    }
                 }
                 else => return Ok(()),
             }
