@@ -179,7 +179,7 @@ fn run_model(load: f64) -> Outcome {
                 fractions[other] = new_count.fract();
             }
             members[id].applied.clone_from(&group.progress);
-            expected.take_matches(MemberId(id as u16), match_count.round() as u32);
+            expected.take_matches(MemberId(id as u16), None, match_count.round() as u32);
             budget_rows -= group.row_count;
             if id == 0 {
                 dealer_time = time;

@@ -19,6 +19,11 @@ const GROUP_PACING: PacerLimits = PacerLimits {
     tolerated_delay: Duration::from_millis(9),
     backoff_percent: 300,
 };
+/// A standing delay above this is an overload once it has lasted for [`OVERLOAD_DURATION`]. A failover is shorter.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+/// The longest interval then. At the usual one, 320 members' groups take half of a replica's core, however small.
+const MAX_OVERLOAD_INTERVAL: Duration = Duration::from_millis(80);
 /// As many rows may be in flight as were answered in this period. Under overload the leader's queue then holds
 /// about this much work. Much more would outlast the timeouts after which commands are sent again.
 const ANSWER_PERIOD: Duration = Duration::from_secs(1);
@@ -48,6 +53,8 @@ pub(crate) struct GroupStream {
     /// A moving average of the rows answered per [`ANSWER_PERIOD`].
     answer_rate: usize,
     last_answer_time: Option<Instant>,
+    /// Since when the standing delay has exceeded [`OVERLOAD_DELAY`].
+    overload_start: Option<Instant>,
 }
 
 impl GroupStream {
@@ -61,6 +68,7 @@ impl GroupStream {
             pacer,
             answer_rate: 0,
             last_answer_time: None,
+            overload_start: None,
         }
     }
 
@@ -102,6 +110,15 @@ impl GroupStream {
         self.open.get_mut(index)
     }
 
+    fn update_max_interval(&mut self, now: Instant) {
+        let is_delayed = self.pacer.get_excess_delay() > OVERLOAD_DELAY;
+        self.overload_start = is_delayed.then(|| self.overload_start.unwrap_or(now));
+        self.pacer.limits.max_interval = match self.overload_start {
+            Some(start) if now - start >= OVERLOAD_DURATION => MAX_OVERLOAD_INTERVAL,
+            _ => GROUP_PACING.max_interval,
+        };
+    }
+
     /// Removes the oldest group if it has an outcome, or with `is_forced` in any case.
     pub fn pop_group(&mut self, is_forced: bool, now: Instant) -> Option<OpenGroup> {
         let group = self.open.pop_front_if(|group| is_forced || group.outcome.is_some())?;
@@ -111,10 +128,31 @@ impl GroupStream {
         }
         if group.outcome.is_some() {
             self.pacer.record_answer(group.send_time, now);
+            self.update_max_interval(now);
             let elapsed = self.last_answer_time.replace(now).map_or(ANSWER_PERIOD, |it| now - it);
             let weight = ANSWER_PERIOD.div_duration_f64(ANSWER_PERIOD + elapsed);
             self.answer_rate = ((self.answer_rate + group.rows.len()) as f64 * weight) as usize;
         }
         Some(group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interval_grows_beyond_its_usual_limit_only_during_a_lasting_delay() {
+        let (mut stream, mut now) = (GroupStream::new(0), Instant::now());
+        let intervals_ms =
+            [(5, 100), (60, 400), (60, 400), (5, 100)].map(|(round_trip_ms, duration_ms)| {
+                for _ in 0..duration_ms / 10 {
+                    now += Duration::from_millis(10);
+                    stream.pacer.record_answer(now - Duration::from_millis(round_trip_ms), now);
+                    stream.update_max_interval(now);
+                }
+                stream.pacer.limits.max_interval.as_millis()
+            });
+        assert_eq!(intervals_ms, [32, 32, 80, 32]);
     }
 }

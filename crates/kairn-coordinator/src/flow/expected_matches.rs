@@ -20,6 +20,8 @@ const MIN_QUARTILE_COUNT: u32 = 256;
 #[derive(Debug, Default)]
 pub struct ExpectedMatches {
     counts: Vec<u32>,
+    /// By member: the sequence of its last group with duplicates.
+    sequences: Vec<u64>,
 }
 
 impl ExpectedMatches {
@@ -28,14 +30,27 @@ impl ExpectedMatches {
         counterparties.map(MemberId::to_index).for_each(|index| {
             if index >= self.counts.len() {
                 self.counts.resize(index + 1, 0);
+                self.sequences.resize(index + 1, 0);
             }
             self.counts[index] = MAX_COUNT.min(self.counts[index] + 1);
         });
     }
 
-    /// Returns how many of the duplicates in an answer to `member` count as matches.
-    pub fn take_matches(&mut self, member: MemberId, duplicate_count: u32) -> u32 {
+    /// Returns how many of the duplicates in an answer to `member` count as matches. `sequence` is the group's, if its
+    /// stream is ordered. A second copy of that group gets the stored answer, and has no match.
+    pub fn take_matches(
+        &mut self,
+        member: MemberId,
+        sequence: Option<u64>,
+        duplicate_count: u32,
+    ) -> u32 {
         let Some(expected_count) = self.counts.get_mut(member.to_index()) else { return 0 };
+        let last_sequence = &mut self.sequences[member.to_index()];
+        match sequence {
+            Some(sequence) if sequence <= *last_sequence => return 0,
+            Some(sequence) => *last_sequence = sequence,
+            None => {}
+        }
         let match_count = duplicate_count.min(*expected_count);
         *expected_count -= match_count;
         match_count
@@ -69,15 +84,23 @@ mod tests {
         let members = (0..).zip(counts).map(|(id, count)| std::iter::repeat_n(MemberId(id), count));
         expected.add_trades(members.flatten());
         assert_eq!(expected.list_shares(), [800, 8, 4, 8, 1, MAX_SHARES, 8, 8]);
-        expected.take_matches(MemberId(0), 95_000);
+        expected.take_matches(MemberId(0), None, 95_000);
         assert_eq!(expected.list_shares(), [40, 8, 4, 8, 1, MAX_SHARES, 8, 8]);
+    }
+
+    #[test]
+    fn second_copy_of_a_group_leaves_the_matches_of_later_groups() {
+        let mut expected = ExpectedMatches::default();
+        expected.add_trades([MemberId(0); 6].into_iter());
+        let counts = [7, 8, 7, 8, 9].map(|it| expected.take_matches(MemberId(0), Some(it), 2));
+        assert_eq!(counts, [2, 2, 0, 0, 2]);
     }
 
     #[test]
     fn duplicates_count_as_matches_only_up_to_the_trades_against_their_member() {
         let mut expected = ExpectedMatches::default();
         expected.add_trades([1, 1, 1, 0].map(MemberId).into_iter());
-        let counts = [2, 1, 1, 1].map(|id| expected.take_matches(MemberId(id), 2));
+        let counts = [2, 1, 1, 1].map(|id| expected.take_matches(MemberId(id), None, 2));
         assert_eq!(counts, [0, 2, 1, 0]);
     }
 }

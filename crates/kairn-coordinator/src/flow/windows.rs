@@ -33,6 +33,8 @@ const CLOSE_DECAY_DIVISOR: u64 = 4;
 const PERIOD_COUNT: usize = 12;
 /// The leader is overloaded if a quarter of a period's work waits in its queue, or at least these bytes have for this long.
 const STANDING_QUEUE_BYTES: u64 = 256 << 10;
+/// On a fast replica they are at least this fraction of a period's work, or any burst would count.
+const STANDING_QUEUE_DIVISOR: u64 = 16;
 const STANDING_QUEUE_MS: u64 = 500;
 /// Light signers may exceed the window by this much, so that even one flood cannot take all of it.
 const LIGHT_RESERVE_BYTES: u64 = 1 << 20;
@@ -57,6 +59,8 @@ pub struct Credit {
     /// See [`super::TieredQueue`] for light items. It is true if `allows_trades` is.
     pub allows_light_trades: bool,
     pub allows_other: bool,
+    /// Whether trades have been waiting for capacity, and not only for a burst to pass.
+    pub is_overloaded: bool,
 }
 
 /// A window as large as the most that its stage has completed in one of the last periods. It thus
@@ -209,8 +213,9 @@ impl Windows {
         let applied_index = progress.majority.settlement.min(progress.serving_admission);
         self.committed.drain(..self.find_position(applied_index));
         let size = self.settlement.get_size();
-        self.queue_start_ms =
-            (queued_bytes >= STANDING_QUEUE_BYTES).then(|| self.queue_start_ms.unwrap_or(now_ms));
+        self.queue_start_ms = (queued_bytes
+            >= STANDING_QUEUE_BYTES.max(size / STANDING_QUEUE_DIVISOR))
+        .then(|| self.queue_start_ms.unwrap_or(now_ms));
         let is_overloaded = queued_bytes > size / OVERLOAD_SETTLEMENT_DIVISOR
             || self.queue_start_ms.is_some_and(|start_ms| now_ms - start_ms >= STANDING_QUEUE_MS);
         let period_bytes = (self.settlement.get_period_bytes())
@@ -232,6 +237,7 @@ impl Windows {
                 && waiting_bytes < heavy_bytes.max(MIN_SETTLEMENT_BYTES)
                 && self.pause_start_ms.is_none(),
             allows_other: self.proposed.other - admitted.other < OTHER_WINDOW_BYTES,
+            is_overloaded,
         }
     }
 
@@ -380,9 +386,10 @@ mod tests {
     #[test]
     fn close_stops_only_heavy_trades_under_overload_or_what_exceeds_the_memory() {
         assert_eq!(measure_stall_ms(Windows::default(), 0), [3_000, 4_110]);
-        assert_eq!(measure_stall_ms(Windows::default(), STANDING_QUEUE_BYTES), [250, 4_110]);
+        assert_eq!(measure_stall_ms(Windows::default(), STANDING_QUEUE_BYTES), [3_000, 4_110]);
+        assert_eq!(measure_stall_ms(Windows::default(), 1 << 20), [250, 4_110]);
         let windows = Windows { overlaps_close: true, ..Windows::default() };
-        assert_eq!(measure_stall_ms(windows, STANDING_QUEUE_BYTES), [1_250, 4_110]);
+        assert_eq!(measure_stall_ms(windows, 1 << 20), [1_250, 4_110]);
         let windows = Windows { max_settlement_bytes: 200 * ENTRY_BYTES, ..Windows::default() };
         assert_eq!(measure_stall_ms(windows, 0), [1_500, 2_110]);
     }

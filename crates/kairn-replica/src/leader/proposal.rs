@@ -1,13 +1,17 @@
 //! The commands that wait for the leader, and the task that proposes them within the windows of
 //! [`kairn_coordinator::flow`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kairn_api::{Backlog, Pacer, PacerLimits, must_wake_sender, wait_for_wake};
 use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
-    Credit, EntryBytes, ExpectedMatches, NetworkProgress, OrderedQueue, StreamItem, Windows,
-    compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog, fit_unsettled_to_memory,
+    Credit, EntryBytes, ExpectedMatches, LaneId, NetworkProgress, OrderedQueue, StreamItem,
+    Windows, compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog,
+    fit_unsettled_to_memory,
 };
 use kairn_gateway::BundledCommand;
 use kairn_http::{Hop, HopStats, StateTimes};
@@ -45,6 +49,13 @@ const SAVED_ROWS_PER_CORE: u64 = 1 << 20;
 const MIN_SAVING_MEMBERS: u64 = 64;
 /// With fewer cores, admitting trades during a close would delay the close by as much as it gains.
 const MIN_OVERLAPPING_CORES: usize = 4;
+/// Under overload each trade group waits this long before it is queued. Light members see no other sign of the
+/// overload, and then send fewer and larger groups.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(30);
+/// The delay lasts this long after an overload, which might otherwise start again at once.
+const OVERLOAD_DELAY_DURATION: Duration = Duration::from_secs(1);
+/// With fewer members, their groups cost too little for that delay to pay off.
+const MIN_DELAYED_MEMBERS_PER_CORE: usize = 100;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const SHARES_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,6 +77,8 @@ pub(crate) struct ProposalQueue {
     is_entry_due: Notify,
     /// No command is proposed while another task holds this.
     pub(super) gate: tokio::sync::Mutex<()>,
+    /// Signals that `Queues::delayed` has got its first group.
+    has_delayed_groups: Notify,
     pub expected_matches: Mutex<ExpectedMatches>,
     /// Why heavy trades could not be proposed.
     pub delays: Mutex<StateTimes>,
@@ -75,6 +88,9 @@ pub(crate) struct ProposalQueue {
 struct Queues {
     trades: OrderedQueue<QueuedCommand>,
     other: OrderedQueue<QueuedCommand>,
+    /// The trade groups that wait for [`OVERLOAD_DELAY`], and until when new ones do.
+    delayed: VecDeque<(LaneId, QueuedCommand)>,
+    delay_end: Option<Instant>,
     /// The origin of the queues' times.
     first_push: Option<Instant>,
     arrival_count: u64,
@@ -138,6 +154,13 @@ impl Queues {
         (now - *self.first_push.get_or_insert(now)).as_millis() as u64
     }
 
+    fn push_command(&mut self, lane_id: LaneId, queued: QueuedCommand, now: Instant) {
+        let (command, now_ms) = (&queued.command.command, self.get_time_ms(now));
+        let queue = if command.is_trade_group() { &mut self.trades } else { &mut self.other };
+        let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
+        queue.push(lane_id, queued, byte_count, now_ms);
+    }
+
     /// Returns when the next entry is due, from `now` on, if a command waits.
     fn find_entry_time(&self, now: Instant) -> Option<Instant> {
         let [trades, other] = [&self.trades, &self.other].map(|it| it.fair_queue.count_bytes());
@@ -162,16 +185,21 @@ impl ProposalQueue {
         let (queues, arrival_time) = (&mut *self.queues.lock(), Instant::now());
         queues.last_push = Some(arrival_time);
         queues.bundle_count += 1;
-        let now_ms = queues.get_time_ms(arrival_time);
-        for (row_count, item) in commands {
-            let (command, lane_id) = (&item.command, (item.command.signer, gateway));
-            let queue =
-                if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
-            let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
+        let was_empty = queues.delayed.is_empty();
+        let is_delaying = queues.delay_end > Some(arrival_time);
+        for (row_count, command) in commands {
+            let lane_id = (command.command.signer, gateway);
             queues.arrival_count += 1;
             let arrival_number = queues.arrival_count;
-            let queued = QueuedCommand { command: item, row_count, arrival_number, arrival_time };
-            queue.push(lane_id, queued, byte_count, now_ms);
+            let queued = QueuedCommand { command, row_count, arrival_number, arrival_time };
+            if is_delaying && queued.command.command.is_trade_group() {
+                queues.delayed.push_back((lane_id, queued));
+            } else {
+                queues.push_command(lane_id, queued, arrival_time);
+            }
+        }
+        if was_empty && !queues.delayed.is_empty() {
+            self.has_delayed_groups.notify_one();
         }
         self.wake_proposer(queues, arrival_time);
     }
@@ -196,6 +224,23 @@ impl ProposalQueue {
             }
         }
         self.wake_proposer(queues, Instant::now());
+    }
+
+    async fn release_delayed_groups(&self) {
+        loop {
+            let wake_time = {
+                let (queues, now) = (&mut *self.queues.lock(), Instant::now());
+                let get_end = |queued: &QueuedCommand| queued.arrival_time + OVERLOAD_DELAY;
+                while let Some((lane_id, queued)) =
+                    queues.delayed.pop_front_if(|it| get_end(&it.1) <= now)
+                {
+                    queues.push_command(lane_id, queued, now);
+                }
+                self.wake_proposer(queues, now);
+                queues.delayed.front().map(|it| get_end(&it.1).max(now + CREDIT_POLL_INTERVAL))
+            };
+            wait_for_wake(&self.has_delayed_groups, wake_time).await;
+        }
     }
 
     async fn update_shares(&self) {
@@ -246,6 +291,7 @@ impl ProposalQueue {
         if queues.last_push.take_if(|last_push| last_push.elapsed() >= max_age).is_some() {
             queues.trades.clear();
             queues.other.clear();
+            queues.delayed.clear();
             (queues.bundle_count, queues.pacer) = Default::default();
         }
     }
@@ -304,7 +350,7 @@ fn sort_by_arrival(commands: &mut [QueuedCommand]) {
 pub(super) async fn propose_commands(node: &Node) {
     let (windows, (sender, receiver)) = (Mutex::default(), mpsc::unbounded_channel());
     let start = Instant::now();
-    tokio::join!(biased; record_commits(node, &windows, start, receiver), propose_entries(node, &windows, start, sender), node.proposals.release_expired_commands(), node.proposals.update_shares());
+    tokio::join!(biased; record_commits(node, &windows, start, receiver), propose_entries(node, &windows, start, sender), node.proposals.release_expired_commands(), node.proposals.release_delayed_groups(), node.proposals.update_shares());
 }
 
 async fn record_commits(
@@ -357,6 +403,11 @@ async fn propose_entries(
         };
         let now_ms = start.elapsed().as_millis() as u64;
         let mut credit = windows.lock().compute_credit(&progress, queued_bytes, now_ms);
+        if credit.is_overloaded
+            && member_count as usize >= MIN_DELAYED_MEMBERS_PER_CORE * node.core_count
+        {
+            queue.queues.lock().delay_end = Some(Instant::now() + OVERLOAD_DELAY_DURATION);
+        }
         let is_window_full = !(credit.allows_trades && credit.allows_other);
         let window_cause = (!credit.allows_trades).then(|| windows.lock().get_delay_cause());
         limit_to_batch_room(&mut credit, node, &windows.lock(), &progress);

@@ -12,7 +12,7 @@ use kairn_gateway::{
 use kairn_http::Hop;
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{
-    Capability, Command, DecodeError, Entry, LogIndex, Outcome, Principal, PublicKey,
+    Capability, Command, DecodeError, Entry, LogIndex, Outcome, Principal, PublicKey, Receipt,
     SignedCommand, StreamId,
 };
 use kairn_signatures::Source;
@@ -120,7 +120,13 @@ fn account_for_reply(node: &Node, reply: &kairn_ledger::Reply) -> ReplySummary {
     let counts = RowCounts::new(&reply.outcome);
     let match_count = match reply.signer {
         Principal::Member(member) if counts.duplicate_count > 0 => {
-            node.proposals.expected_matches.lock().take_matches(member, counts.duplicate_count)
+            let is_ordered = matches!(reply.outcome, Outcome::Applied(Receipt::Rows(_)));
+            let sequence = is_ordered.then_some(reply.sequence);
+            node.proposals.expected_matches.lock().take_matches(
+                member,
+                sequence,
+                counts.duplicate_count,
+            )
         }
         _ => 0,
     };
