@@ -67,5 +67,5 @@ did not differ by more than the noise.
 - The ledger keeps an id for the retention window from its *trade* date. The books extend that only for a trade that settles in the window's last two days or later. So a T+1 trade is known for less than a window after its finality. Its repeat is then rejected, and never settles.
 - That extension copies every such trade. With the default window of five days, an opening four or more days after its trade date, as after a long weekend, keeps the whole day in memory for five more days. This was not measured.
 - A certificate covers a child's size and parent, but not its id, parties or ISIN, which `Settlement` lacks. `verify` checks those against the parent, and counts the children whose parent is not in the proof.
-- Without a calendar, the books take the due date from a call's close. During an unconfirmed jump of the clocks they show a trade as due, although the ledger keeps it parked.
+- Without a calendar, the books take the due date from a call's close. `DateNotDue` marks the calls that open no date ([F491](bugs/F491-due-date-after-clock-jump.md)).
 - The opening's `funding_called` and `settled` events each list every trade's number, in one page.

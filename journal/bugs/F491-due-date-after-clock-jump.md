@@ -1,6 +1,6 @@
 # F491: after a corrected jump of the clocks, a member node takes later dates as due
 
-Status: open
+Status: fixed
 
 A model found it with the exact check of projections in `tools/promise_check`. Nothing settles early.
 
@@ -9,4 +9,6 @@ then counts in the projection's `net`, so a shortfall can be too low. `dates` is
 
 **Cause.** Without a calendar, the books take each call's close as the opening of its date, and their due date never falls. The ledger's due date follows only confirmed times, and no event has it.
 
-**Test.** `tests/known_issues/test_due_date_after_clock_jump.py`.
+**Fix.** `DateNotDue` precedes a call whose date is not due, and the books open no date for it. An event at each change of the due date would also have needed one for each new member.
+
+**Test.** `tests/regressions/funding/test_due_date_after_clock_jump.py`.

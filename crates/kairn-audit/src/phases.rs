@@ -5,7 +5,7 @@
 
 use kairn_protocol::{
     AssetAmount, AssetId, BatchId, BatchReport, Capability, Digest, Event, FundingCall, MemberId,
-    compute_batch_salt, compute_positions_digest, decode, limits::MAX_BATCHES_IN_FLIGHT,
+    TradeDate, compute_batch_salt, compute_positions_digest, decode, limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use crate::{
@@ -61,6 +61,10 @@ impl Auditor {
                 &Event::BatchDated { batch_id, business_day },
                 streams,
             )?;
+        } else if rules.has(Capability::OrderedStreams)
+            && self.business_time.due_date < TradeDate::from_time_ms(close_time_ms)
+        {
+            self.expect_broadcast("DateNotDue", &Event::DateNotDue { batch_id }, streams)?;
         }
 
         let (calls, digests): (Vec<_>, Vec<_>) =

@@ -326,6 +326,9 @@ impl Account {
                 self.current.dates.add_calendar_batch(*batch_id, *day)
             }
             AccountChange::DateBegan(batch_id, date) => {
+                if self.current.activation_batch == Some(*batch_id) {
+                    self.current.dates.remove_open_dates_after(*date);
+                }
                 self.current.dates.add_date(*batch_id, *date, true)
             }
             AccountChange::TradeSplit(split) => self.apply_split(split),

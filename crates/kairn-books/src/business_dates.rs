@@ -33,6 +33,11 @@ impl BusinessDates {
         }
     }
 
+    /// The ledger's due date starts with rules 6, so a wrong clock under earlier rules has opened no date.
+    pub fn remove_open_dates_after(&mut self, date: TradeDate) {
+        Arc::make_mut(&mut self.open_dates).retain(|open_date| *open_date <= date);
+    }
+
     /// Returns the last date that has opened. A trade with a later settlement date is not due.
     #[inline]
     pub fn get_due_date(&self) -> TradeDate {

@@ -60,7 +60,11 @@ impl Books {
             }
             None => {}
         }
-        if current.dates.find_date(call.batch_id) != Some(date) {
+        let current = &self.account.current;
+        let is_new = current.dates.find_date(call.batch_id) != Some(date)
+            || current.dates.get_due_date() < date
+            || current.activation_batch == Some(call.batch_id);
+        if is_new && self.undue_batch != Some(call.batch_id) {
             self.add_change(AccountChange::DateBegan(call.batch_id, date))?;
         }
         Ok(false)

@@ -138,6 +138,7 @@ impl Books {
                 }
                 self.add_change(AccountChange::BatchDated(batch_id, business_day))?
             }
+            Event::DateNotDue { batch_id } => self.undue_batch = Some(batch_id),
             Event::CancelledWithPredecessor { trade } => {
                 self.cancel_successor(trade)?;
                 observer.inspect(|observer| observer.on_derived_instruction(log_index, &event));

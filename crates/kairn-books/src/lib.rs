@@ -157,6 +157,8 @@ pub struct Books {
     /// See [`Self::last_called_batch`].
     last_called_batch: BatchId,
     collecting_batch: BatchId,
+    /// That of the last `DateNotDue`, whose call is in the same log entry.
+    undue_batch: Option<BatchId>,
     collecting: Period,
     /// The checkpoint's account with the changes of the tail.
     account: Account,
@@ -290,6 +292,7 @@ impl Books {
                 checkpoint.settled_batch.0 + kairn_protocol::limits::MAX_BATCHES_IN_FLIGHT,
             ),
             collecting_batch: checkpoint.settled_batch.next(),
+            undue_batch: None,
             collecting: Period::default(),
             account: checkpoint.account.clone(),
             checkpoint,

@@ -96,6 +96,9 @@ pub enum Event {
     /// Member stream, from rules 6, just before the `FundingClosed` of a day's last batch: the ledger has withdrawn the
     /// cash above the member's [`crate::Command::SetSweepThreshold`].
     Swept(AssetAmount),
+    /// Member stream, from rules 6, without a calendar: precedes a `FundingCalled` whose close is on a date that is not
+    /// due, as during a jump of the clocks that the operator has not confirmed.
+    DateNotDue { batch_id: BatchId },
 }
 
 /// A trade that another member submitted. `terms` are from the receiver's side.

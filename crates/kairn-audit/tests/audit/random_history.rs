@@ -30,6 +30,7 @@ const EXPECTED_RULES_6_VARIANTS: &str = "RulesActivated AvailabilityChanged Matc
 
 /// Those that the histories of the business day must include.
 const EXPECTED_BUSINESS_DAY_VARIANTS: &str = "RulesActivated SetCalendar ConfirmTime BatchDated TradeSplit \
+    DateNotDue Swept MatchTrades InstructCounterparty \
     ChildInstructed CancelledWithPredecessor NotDue NetworkClosed AwaitsPredecessor Split InvalidSettlementDate \
     AmountNotAllowed SecuritiesNotAllowed UnknownPredecessor ConflictingTerms Reserved AlreadySplit NotSeller \
     PartialNotAllowed Unmatched InvalidQuantity ChildWithoutCash OwnCash OwnSecurities";

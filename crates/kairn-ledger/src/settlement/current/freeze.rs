@@ -3,7 +3,7 @@
 use kairn_netting::close::{ByMember, CashCall};
 use kairn_protocol::{
     AssetId, BatchId, CarriedTrades, Digest, EncodedPositions, Event, EventBuffer, FundingCall,
-    MemberId, Position, StreamId, TradeNumber, TradeNumberSet, compute_batch_salt,
+    MemberId, Position, StreamId, TradeDate, TradeNumber, TradeNumberSet, compute_batch_salt,
     compute_positions_digest,
 };
 
@@ -59,6 +59,8 @@ impl CurrentSettlement {
                 &Event::BatchDated { batch_id, business_day },
                 events,
             );
+        } else if TradeDate::from_time_ms(close_time_ms) > due_date {
+            notify_members(self.members.len(), &Event::DateNotDue { batch_id }, events);
         }
         self.book.expire_cancellations(index_floor);
         self.book.begin_freeze(due_date, business_day.is_none_or(|day| day.is_open));

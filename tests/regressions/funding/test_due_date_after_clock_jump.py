@@ -1,9 +1,8 @@
-"""The clocks jump a month ahead, nobody confirms that time, and the operator corrects them."""
+"""The clocks jump a month ahead, nobody confirms that time, and the operator corrects them (F491)."""
 
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from known_issue import check_promise, mark_known_issue
 from local_network import check_equal
 from running_network import LIBFAKETIME
 from test_business_week import BANK, DEALER, build_trade, clock  # noqa: F401
@@ -32,7 +31,7 @@ def jump_and_return(simulated_clock, network, today):
     network.wait_for_check(rewind_clock)
 
 
-@pytest.mark.parametrize("has_jump", [False, pytest.param(True, marks=mark_known_issue("F491"))])
+@pytest.mark.parametrize("has_jump", [False, True])
 def test_projection_and_fails_omit_a_trade_that_is_not_due(clock, network, has_jump):  # noqa: F811
     today = datetime.now(UTC).date()
     due_date = today + timedelta(2)
@@ -46,4 +45,4 @@ def test_projection_and_fails_omit_a_trade_that_is_not_due(clock, network, has_j
         assert bank.get_trade("SALE", today).pending.roll_reason == "not_due"
         dates = [it.settlement_date for it in projection.dates]
         actual = (projection.assets[0].net, dates, bank.get_fail_page().total_count)
-    check_promise(actual == (0, [due_date], 0), f"the cash net, dates and fails are {actual}")
+    assert actual == (0, [due_date], 0)
