@@ -48,7 +48,7 @@ due date as 0.
 | no | otherwise | the date, closed | First the date rises to the UTC date of t. |
 
 `SetCalendar` is rejected as `Invalid` unless `validate_calendar` accepts it. For a network's first calendar, the date is the later of the due date and the UTC date of the ledger's clock. The command is also rejected if a day is before the date and has a cut-off after the
-confirmed time. Days before the date are ignored, and the others replace the calendar's. A day in progress stays, and takes the cut-off of the listed day with its date, if there is one. A calendar cannot be removed. `SetCalendar` and
+confirmed time. Days before the date are ignored, and the others replace the calendar's. A day in progress stays, and takes the cut-off of the listed day with its date, if there is one. An empty list removes the days that have not opened, and the calendar itself at the first confirmed `Freeze` with no day in progress whose UTC date has reached the calendar's date. `SetCalendar` and
 `ConfirmTime` are each ordered by their sequences, as `SetSchedule` is.
 
 With a calendar, each member gets `BatchDated` before its `FundingCalled`. The network is *closed* from the `Freeze` of a closed or last batch until the `Freeze` of an open one.

@@ -246,6 +246,28 @@ def play_week(week):
     assert dealer.wait_for_settlement("SHORT", wednesday).status == "split"
 
 
+def test_removed_calendar_ends_after_its_day_in_progress(clock, network):
+    first_date, second_date = (datetime.now(UTC).date() + timedelta(it) for it in (1, 2))
+    with network.connect_member(BANK) as bank, network.connect_member(DEALER) as dealer:
+        week = Week(network, clock, {BANK: bank, DEALER: dealer})
+        set_calendar(network, [first_date, second_date + timedelta(7)])
+        week.open_day(first_date)
+        network.run_command("operator", "calendar", "--remove")
+        week.submit_dated_trades(first_date, first_date)
+        week.submit_dated_trades(first_date - timedelta(1), second_date)
+        week.close_day(first_date)
+        assert network.run_process("status").returncode == 0
+        week.advance_clock(second_date, CUTOFF_HOUR + 1)
+        week.confirm_time()
+        week.wait_for_trades(second_date)
+        assert network.run_command("operator", "calendar")["days"] is None
+        document = bank.download_statement(second_date)
+        verified = kairn.verify_statement(document, network.directory / "network", KAIRN)
+        assert sum(it.status == "settled" for it in verified.statement.trades) == 3
+        assert week.read_balances() == +week.balances
+    assert network.run_command("audit")["settled"] == 6
+
+
 def test_week_settles_each_trade_once_on_its_date(clock, network):
     with network.connect_member(BANK) as bank, network.connect_member(DEALER) as dealer:
         week = Week(network, clock, {BANK: bank, DEALER: dealer})

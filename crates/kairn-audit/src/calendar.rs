@@ -16,6 +16,8 @@ struct Calendar {
     later_days: VecDeque<CalendarDay>,
     /// Whether the previous batch was open at or after the cut-off of `current_day`.
     is_cut_off: bool,
+    /// Whether the last `SetCalendar` had no day.
+    is_removal_due: bool,
 }
 
 #[derive(Default)]
@@ -33,7 +35,10 @@ impl BusinessTime {
 
     /// `clock_date` is the UTC date of the ledger's clock.
     pub(crate) fn validate_days(&self, days: &[CalendarDay], clock_date: TradeDate) -> Validity {
-        require_rule(validate_calendar(days).is_ok(), "the days are not a valid calendar")?;
+        require_rule(
+            days.is_empty() || validate_calendar(days).is_ok(),
+            "the days are not a valid calendar",
+        )?;
         let date =
             self.calendar.as_ref().map_or(clock_date.max(self.due_date), |calendar| calendar.date);
         let is_lost = |day: &CalendarDay| day.date < date && day.cutoff_ms > self.confirmed_ms;
@@ -41,13 +46,17 @@ impl BusinessTime {
     }
 
     pub(crate) fn set_days(&mut self, days: &[CalendarDay], clock_date: TradeDate) {
+        if days.is_empty() && self.calendar.is_none() {
+            return;
+        }
         let calendar = self.calendar.get_or_insert_with(|| Calendar {
             date: clock_date.max(self.due_date),
             current_day: None,
             later_days: VecDeque::new(),
             is_cut_off: false,
+            is_removal_due: false,
         });
-        calendar.is_cut_off = false;
+        (calendar.is_cut_off, calendar.is_removal_due) = (false, days.is_empty());
         calendar.later_days =
             days.iter().filter(|day| day.date >= calendar.date).copied().collect();
         if let Some(current) = &mut calendar.current_day
@@ -68,6 +77,9 @@ impl BusinessTime {
             time_ms <= self.confirmed_ms.saturating_add(parameters.max_clock_step_ms);
         if is_confirmed {
             self.confirmed_ms = time_ms;
+            self.calendar.take_if(|it| {
+                it.is_removal_due && it.current_day.is_none() && it.date.to_time_ms() <= time_ms
+            });
         }
         let Some(calendar) = &mut self.calendar else {
             if is_confirmed {

@@ -85,6 +85,7 @@ pub(crate) enum AccountChange {
     SuspensionChanged(bool),
     FundingClosed(BatchId),
     BatchDated(BatchId, BusinessDay),
+    CalendarRemoved,
     /// Without a calendar: the batch closes on another UTC date than the one before it.
     DateBegan(BatchId, TradeDate),
     TradeSplit(TradeSplit),
@@ -325,6 +326,7 @@ impl Account {
             AccountChange::BatchDated(batch_id, day) => {
                 self.current.dates.add_calendar_batch(*batch_id, *day)
             }
+            AccountChange::CalendarRemoved => self.current.dates.last_day = None,
             AccountChange::DateBegan(batch_id, date) => {
                 if self.current.activation_batch == Some(*batch_id) {
                     self.current.dates.remove_open_dates_after(*date);

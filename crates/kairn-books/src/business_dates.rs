@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 /// It grows by two entries a day.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BusinessDates {
-    /// The last batch that the calendar has dated.
+    /// The last batch that the calendar has dated, unless the calendar has been removed since.
     pub last_day: Option<(BatchId, BusinessDay)>,
-    pub first_calendar_batch: Option<BatchId>,
+    /// The first and the last batch that any calendar has dated.
+    pub calendar_batches: Option<(BatchId, BatchId)>,
     /// The first batch of each date.
     first_batches: Arc<Vec<(BatchId, TradeDate)>>,
     /// The dates with an open batch, in ascending order.
@@ -20,7 +21,7 @@ pub(crate) struct BusinessDates {
 impl BusinessDates {
     pub fn add_calendar_batch(&mut self, batch_id: BatchId, day: BusinessDay) {
         self.last_day = Some((batch_id, day));
-        self.first_calendar_batch.get_or_insert(batch_id);
+        self.calendar_batches.get_or_insert((batch_id, batch_id)).1 = batch_id;
         self.add_date(batch_id, day.date, day.is_open);
     }
 

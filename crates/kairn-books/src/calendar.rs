@@ -45,16 +45,21 @@ impl Books {
     /// Returns the business date of a call that the books have passed.
     pub fn find_business_date(&self, call: &FundingCall) -> TradeDate {
         let dates = &self.account.current.dates;
-        let has_calendar = dates.first_calendar_batch.is_some_and(|first| first <= call.batch_id);
+        let has_calendar = dates
+            .calendar_batches
+            .is_some_and(|(first, last)| (first..=last).contains(&call.batch_id));
         let date = has_calendar.then(|| dates.find_date(call.batch_id)).flatten();
         date.unwrap_or(TradeDate::from_time_ms(call.close_time_ms))
     }
 
     /// Must be called at the freeze of `call`. Returns whether the batch is closed.
     pub(crate) fn record_batch_date(&mut self, call: &FundingCall) -> Result<bool, BooksError> {
-        let (current, date) = (&self.account.current, TradeDate::from_time_ms(call.close_time_ms));
-        match current.dates.last_day {
+        let date = TradeDate::from_time_ms(call.close_time_ms);
+        match self.account.current.dates.last_day {
             Some((batch_id, day)) if batch_id == call.batch_id => return Ok(!day.is_open),
+            Some((_, day)) if !day.stays_open() => {
+                self.add_change(AccountChange::CalendarRemoved)?
+            }
             Some(_) => {
                 return Err(BooksError::UnexpectedEvent("a funding call has no business date"));
             }

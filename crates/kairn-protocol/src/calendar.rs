@@ -42,6 +42,8 @@ pub struct CalendarView {
     pub due_date: TradeDate,
     /// The Unix time of the last `Freeze`, if that was a jump which needs [`crate::Command::ConfirmTime`].
     pub unconfirmed_time_ms: Option<u64>,
+    /// Whether the operator has asked to remove the calendar, so that it needs no further day.
+    pub is_ending: bool,
 }
 
 /// The state of a network that has a calendar, as status pages show it.

@@ -123,7 +123,8 @@ pub enum Command {
     /// member has set none. A trusted limit counts as a matched one.
     SetDefaultAgreement(AgreementLimit),
     /// Operator, from rules 6: replaces the business days that have not opened, and the cut-off of the
-    /// one in progress. See [`crate::validate_calendar`].
+    /// one in progress. See [`crate::validate_calendar`]. An empty list removes the calendar, once the day in progress
+    /// has ended and the UTC date has reached the next date.
     SetCalendar(Vec<CalendarDay>),
     /// Operator, from rules 6: states the current Unix time. After the replicas' clocks have advanced by more
     /// than `max_clock_step_ms` between two batches, no date opens or ends without it.

@@ -30,6 +30,8 @@ struct Calendar {
     is_first_day_in_progress: bool,
     /// Whether the last batch was that day's last open one, so that the next one ends the day.
     is_sweep_due: bool,
+    /// Whether the operator has asked to remove the calendar.
+    is_ending: bool,
     last_batch: Option<BusinessDay>,
 }
 
@@ -52,7 +54,12 @@ impl BusinessClock {
         mut days: Vec<CalendarDay>,
         ledger_time_ms: u64,
     ) -> Result<(), Rejection> {
-        validate_calendar(&days).map_err(|(_, cause)| Rejection::Invalid(cause))?;
+        let is_ending = days.is_empty();
+        if !is_ending {
+            validate_calendar(&days).map_err(|(_, cause)| Rejection::Invalid(cause))?;
+        } else if self.calendar.is_none() {
+            return Ok(());
+        }
         let previous = self.calendar.as_ref();
         let first_date = TradeDate::from_time_ms(ledger_time_ms).max(self.due_date);
         let date = previous.map_or(first_date, |it| it.date);
@@ -75,6 +82,7 @@ impl BusinessClock {
             date,
             is_first_day_in_progress: current.is_some(),
             is_sweep_due: false,
+            is_ending,
             last_batch: previous.and_then(|it| it.last_batch),
         });
         Ok(())
@@ -95,6 +103,11 @@ impl BusinessClock {
             *confirmed_ms = time_ms;
         }
         self.unconfirmed_time_ms = (!is_confirmed).then_some(time_ms);
+        // No later batch may have the date of a day that has ended.
+        self.calendar.take_if(|it| {
+            let has_reached_date = is_confirmed && TradeDate::from_time_ms(time_ms) >= it.date;
+            it.is_ending && !it.is_first_day_in_progress && has_reached_date
+        });
         let Some(calendar) = &mut self.calendar else {
             if is_confirmed {
                 self.due_date = self.due_date.max(TradeDate::from_time_ms(time_ms));
@@ -123,6 +136,7 @@ impl BusinessClock {
             business_day: self.calendar.as_ref().and_then(|calendar| calendar.last_batch),
             due_date: self.due_date,
             unconfirmed_time_ms: self.unconfirmed_time_ms,
+            is_ending: self.calendar.as_ref().is_some_and(|calendar| calendar.is_ending),
         }
     }
 }

@@ -21,7 +21,7 @@ pub(super) fn find_calendar_problem(
         );
         return Some(Problem { is_outage, ..Problem::new_warning("time_unconfirmed", message) });
     }
-    match view.days.as_deref()? {
+    match view.days.as_deref().filter(|_| !view.is_ending)? {
         [] => Some(Problem::new_outage(
             "calendar_ended",
             "Nothing settles: the calendar has no further date, until the operator runs `kairn operator calendar`.",
@@ -65,6 +65,7 @@ mod tests {
                 business_day: day_count.map(|_| closed),
                 due_date: TradeDate(0),
                 unconfirmed_time_ms,
+                is_ending: false,
             };
             let problem = find_calendar_problem(&view, awaited_date);
             assert_eq!(problem.as_ref().map(|it| (&*it.code, it.is_outage)), expected, "{view:?}");

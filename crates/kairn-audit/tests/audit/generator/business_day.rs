@@ -77,6 +77,9 @@ impl Generator {
                 cutoff_ms,
             }));
         }
+        if self.rng.random_bool(0.2) {
+            days.clear();
+        }
         self.send_command(Principal::Operator, &Command::SetCalendar(days));
     }
 

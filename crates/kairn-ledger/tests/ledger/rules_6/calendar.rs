@@ -149,7 +149,6 @@ fn invalid_calendar_is_rejected_and_only_the_operator_may_set_one() {
     let (mut market, day) = (open_market(), build_day(1));
     let view = market.ledger.admission().to_calendar_view();
     for days in [
-        vec![],
         vec![day, day],
         vec![CalendarDay { cutoff_ms: day.opening_ms, ..day }],
         vec![CalendarDay { date: TradeDate(TODAY.0 + 3), ..day }],

@@ -24,6 +24,9 @@ pub struct CalendarArgs {
     /// A CSV file with the columns date, opening and cutoff, and one row for each business date. Its days
     /// replace those that have not opened
     file: Option<PathBuf>,
+    /// Remove the calendar, once the day in progress has ended and the next UTC date has begun
+    #[arg(long, conflicts_with = "file")]
+    remove: bool,
     #[command(flatten)]
     file_args: FileArgs,
 }
@@ -37,7 +40,7 @@ pub struct ConfirmTimeArgs {
 
 impl CalendarArgs {
     pub fn is_read(&self) -> bool {
-        self.file.is_none()
+        self.file.is_none() && !self.remove
     }
 }
 
@@ -86,12 +89,19 @@ pub async fn run_calendar(
     output: Output,
 ) -> anyhow::Result<()> {
     require_capability(client, Capability::BusinessDay).await?;
+    if args.remove {
+        client.execute(&Command::SetCalendar(Vec::new())).await?;
+        return output.print(&json!({ "day_count": 0 }), || {
+            "no further business date opens; the network is always open from the first UTC date after the last one that did"
+                .to_owned()
+        });
+    }
     let Some(path) = args.file else { return show_calendar(client, output).await };
     let directory = DirectoryCache::default().refresh(client).await?;
     let file = InputFile::load(&path, &CALENDAR, &args.file_args)?;
     let days = read_days(file, get_currency(&directory))?;
     let last_day = *days.last().expect("a valid calendar has a day");
-    // A calendar cannot be removed, and one without a coming day would only close the network.
+    // A calendar without a coming day would only close the network.
     ensure!(
         last_day.cutoff_ms > client.get_network().await?.time_ms,
         DefiniteFailure(format!(
