@@ -25,6 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A delay is this many times as long as the deferrals have lasted. [`Scheduler::end_retry_delays`] ends it.
 const RETRY_DELAY_FACTOR: u32 = 3;
 const LANE_GROWTH_FACTOR: usize = 8;
+/// A lane ends with this `row_limit`, however long it is. It sends one group in a round trip, and rows may arrive faster.
+const MAX_LANE_ROW_LIMIT: usize = LANE_GROWTH_FACTOR.pow(2) * MAX_GROUP_TRADES;
 /// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
 const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
 
@@ -175,8 +177,9 @@ impl Scheduler {
                 return false;
             }
             (lane.is_attempting, lane.start_time) = (false, now);
-            lane.row_limit = lane.row_limit.saturating_mul(LANE_GROWTH_FACTOR);
+            lane.row_limit *= LANE_GROWTH_FACTOR;
             lane.rows.len() <= lane.row_limit.min(MAX_GROUP_TRADES)
+                || lane.row_limit >= MAX_LANE_ROW_LIMIT
         };
         let ended = self.lanes.extract_if(.., has_ended).flat_map(|(_, lane)| lane.rows);
         for handle in BTreeSet::from_iter(ended).into_iter().rev() {

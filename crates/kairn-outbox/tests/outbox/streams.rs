@@ -1,6 +1,6 @@
 //! Sequences and windows.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use kairn_outbox::OutboxError;
 use kairn_protocol::*;
@@ -8,6 +8,7 @@ use kairn_protocol::*;
 use crate::{network::*, node::*};
 
 const WITHDRAWAL: Command = Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount: 1 });
+const DUPLICATE: RowResult = RowResult::Duplicate(TradeNumber(1));
 
 fn start_node() -> (Network, Node) {
     let mut network = Network::new(Parameters::default(), AgreementMode::Trusted);
@@ -15,36 +16,55 @@ fn start_node() -> (Network, Node) {
     (network, node)
 }
 
+/// Submits `rows_per_ms` rows for one counterparty over a round trip of 100 ms, and returns the most unsigned rows
+/// during `measured_ms`. `get_result` takes the time, and returns `None` during a stall.
+///
 /// The time is simulated, and the member's stream is never read.
-#[test]
-fn windows_carry_a_dealer_over_a_long_round_trip_and_through_a_stall() {
-    const ROWS_PER_MS: u32 = 400;
-    let (round_trip, stall_ms) = (Duration::from_millis(100), 2000..2300);
+fn measure_unsigned_rows(
+    rows_per_ms: u32,
+    measured_ms: Range<u32>,
+    get_result: impl Fn(u32) -> Option<RowResult>,
+) -> usize {
     let (_, mut node) = start_node();
-    let mut replies = VecDeque::new();
-    for time_ms in 0..3000 {
-        node.submit(build_rows(ALICE, BOB, time_ms * ROWS_PER_MS..(time_ms + 1) * ROWS_PER_MS));
+    let (mut replies, mut max_count) = (VecDeque::new(), 0);
+    for time_ms in 0..measured_ms.end {
+        node.submit(build_rows(ALICE, BOB, time_ms * rows_per_ms..(time_ms + 1) * rows_per_ms));
         let commands = node.take_commands(Duration::from_millis(1));
-        replies.extend(commands.into_iter().map(|command| (node.now + round_trip, command)));
-        while let Some((_, command)) =
-            replies.pop_front_if(|it| it.0 <= node.now && !stall_ms.contains(&time_ms))
+        let reply_time = node.now + Duration::from_millis(100);
+        replies.extend(commands.into_iter().map(|command| (reply_time, command)));
+        while let Some(result) = get_result(time_ms)
+            && let Some((_, command)) = replies.pop_front_if(|it| it.0 <= node.now)
         {
             let Ok(Command::SubmitRows(group)) = command.decode_command() else {
                 panic!("expected a group")
             };
-            let results = vec![RowResult::Duplicate(TradeNumber(1)); group.iter_rows().count()];
+            let results = vec![result; group.iter_rows().count()];
             let receipt = Receipt::Rows(RowResults::new(TradeNumber(2), &results));
             node.handle_reply(command.sequence, Outcome::Applied(receipt));
         }
         node.answers.clear();
-        if time_ms >= 1500 {
-            let unsigned_count = node.state.count_unsigned_rows();
-            assert!(
-                unsigned_count <= 2 * limits::MAX_GROUP_TRADES,
-                "{unsigned_count} rows wait at {time_ms} ms"
-            );
+        if measured_ms.contains(&time_ms) {
+            max_count = max_count.max(node.state.count_unsigned_rows());
         }
     }
+    max_count
+}
+
+#[test]
+fn windows_carry_a_dealer_over_a_long_round_trip_and_through_a_stall() {
+    let get_result = |time_ms| (!(2000..2300).contains(&time_ms)).then_some(DUPLICATE);
+    let unsigned_count = measure_unsigned_rows(400, 1500..3000, get_result);
+    assert!(unsigned_count <= 2 * limits::MAX_GROUP_TRADES, "{unsigned_count} rows wait");
+}
+
+#[test]
+fn busy_pair_regains_its_rate_after_its_quota_has_deferred_rows() {
+    let get_result = |time_ms| match time_ms {
+        1000..1150 => Some(RowResult::Deferred(Deferral::PairQuota)),
+        _ => Some(DUPLICATE),
+    };
+    let unsigned_count = measure_unsigned_rows(100, 3500..4000, get_result);
+    assert!(unsigned_count <= 2 * limits::MAX_GROUP_TRADES, "{unsigned_count} rows wait");
 }
 
 #[test]
