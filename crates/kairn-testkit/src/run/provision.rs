@@ -56,6 +56,7 @@ impl Authorities {
         let asset = match command {
             Command::Deposit(rows) => rows[0].asset,
             Command::DepositOnce(rows) => rows[0].deposit.asset,
+            Command::ServiceAssets { assets, .. } => assets[0],
             _ => return &self.clients[0],
         };
         &self.clients[if asset == AssetId::CASH { 1 } else { 2 }]

@@ -44,6 +44,11 @@ pub(super) struct Sent {
     pub instructions: Vec<(MemberId, (TradeDate, TradeId), Instruction, String)>,
     pub deposits: Vec<Command>,
     pub suspended_members: BTreeSet<MemberId>,
+    pub blocked_instruments: BTreeSet<AssetId>,
+}
+
+pub(super) fn build_status_command(asset: AssetId, status: InstrumentStatus) -> Command {
+    Command::ServiceAssets { action: AssetAction::SetStatus(status), assets: vec![asset] }
 }
 
 impl<'a> Actions<'a> {
@@ -141,6 +146,16 @@ impl<'a> Actions<'a> {
                 authorities.execute_command(build_command(true)).await?;
                 self.sleep_randomly().await;
                 return authorities.execute_command(build_command(false)).await;
+            }
+            (90, Some(authorities)) if asset != AssetId::CASH => {
+                self.sent.borrow_mut().blocked_instruments.insert(asset);
+                authorities
+                    .execute_command(build_status_command(asset, InstrumentStatus::Blocked))
+                    .await?;
+                self.sleep_randomly().await;
+                return authorities
+                    .execute_command(build_status_command(asset, InstrumentStatus::Active))
+                    .await;
             }
             _ => Command::Authorise(vec![AssetAmount { asset, amount }]),
         };

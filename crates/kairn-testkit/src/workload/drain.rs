@@ -11,7 +11,7 @@ use kairn_protocol::*;
 
 use super::{
     Actions, Workload,
-    actions::{MAX_COMMAND_INSTRUMENTS, Sent},
+    actions::{MAX_COMMAND_INSTRUMENTS, Sent, build_status_command},
 };
 use crate::{
     RunPlan,
@@ -132,9 +132,14 @@ impl Actions<'_> {
                 .suspended_members
                 .iter()
                 .map(|&member| Command::SetSuspended { member, is_suspended: false });
+            let unblocks = (sent.blocked_instruments.iter())
+                .map(|&asset| build_status_command(asset, InstrumentStatus::Active));
             // Wrong clocks of a majority may have stopped the calendar.
             let time_ms = self.group.members[0].recorder.get_time_us() / 1000;
-            for command in deposits.chain(reinstatements).chain([Command::ConfirmTime { time_ms }])
+            for command in deposits
+                .chain(reinstatements)
+                .chain(unblocks)
+                .chain([Command::ConfirmTime { time_ms }])
             {
                 authorities.execute_command(command).await?;
             }

@@ -23,7 +23,7 @@ fn promises_hold_under_every_kind_of_fault() {
         deferred.PendingQuota queued_conflict_holds rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
         replica_exits.Disk replicas_replaced member_disk_errors refusals active_set_reductions \
         misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie \
-        misbehavior.Omit rolled.NotDue rolled.NetworkClosed rolled.AwaitsPredecessor rolled.Split splits \
+        misbehavior.Omit rolled.NotDue rolled.NetworkClosed rolled.AwaitsPredecessor rolled.Split rolled.InstrumentBlocked splits \
         rejected_split.AlreadySplit rejected_split.NotPending rejected.UnknownPredecessor cancelled_successors \
         instructed_children free_deliveries payments";
     for name in faults.chain(outcomes.split_whitespace().map(String::from)) {
