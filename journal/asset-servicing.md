@@ -24,6 +24,24 @@ A snapshot is not published before them, so a crash loses none. The history stil
 - **A record within the day** needs a command, so that all replicas choose the same batch. A distribution must not use the current state: its repeat would read other holders, and pay those too.
 - **Only matched trades are listed.** An unmatched one binds nobody, and `Admission` holds it, so listing it would need a lock on the thread that acknowledges.
 - **A read of the current state** locks `Settlement` for one lookup for each member, one of the 64 shards of the eligible trades, and a reference count for each page of parked ones. It scans those pages after unlocking.
+- **Requested records have a budget** of 1 GiB for each date, or an issuer could fill every disk with one small command in each batch. A quota in the ledger was rejected, because it would have had to refuse a block.
+
+### Measurements
+
+`kairn bench --workload market --rate 40000 --batches 8 --replicas 3 --replica-cores 4`, with 320 members and 60,000 instruments, ran without LTO on a tmpfs and 20 cores of a busy host. In alternate batches, `kairn holders` read
+the busiest instrument about four times a second: 320 holders, and up to 3,400 pending trades. Each row has the range over batches 2 to 8, in ms.
+
+| Run | Batches | Ack p50 | Ack p99 |
+|---|---|---|---|
+| 1: the command shares the members' cores | with reads | 27 to 36 | 139 to 170 |
+| | without | 27 to 35 | 120 to 141 |
+| 2 and 3: the command has other cores | with reads | 19 to 23 | 87 to 108 |
+| | with `kairn asset show`, which downloads the same directory | 18 to 23 | 86 to 123 |
+
+The first run has no control for the command itself, whose download of 60,000 ISINs takes most of its 120 ms. With one, no difference shows, but the host's noise would hide a few milliseconds.
+
+With `--workload opening --opening-trades 5000000`, in one run, the day's file took 1.5 s and 75 MB, and was complete before the opening. It was not measured with 25 million.
+Without a calendar, that copy follows the `Freeze` of the next day's first batch, and reads all its trades once.
 
 ## Blocks and retirements
 
@@ -48,7 +66,7 @@ While an instrument is blocked, a member's node reads its whole backlog for the 
 The ledger waives the agreement only for a payment whose payer is the submitter and that instrument's paying agent. The holder's books check the kind and the side themselves, so a wrong replica cannot use the prefix to debit it.
 
 An id is unique only within its trade date. With today's date, a repeat after midnight would pay again, so the trade date is the record's. The same event with another record is a user's error that the ledger cannot see,
-so the command looks each id up on every date first.
+so the command first looks the event up, for every member and date ([F492](bugs/F492-distribution-by-two-records.md)).
 
 The ledger does not check amounts against a record, which it does not keep. A paying agent can therefore send any member a payment that it never funds. That stays within its quota for the pair.
 

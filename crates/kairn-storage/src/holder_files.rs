@@ -51,13 +51,13 @@ impl HolderFiles {
         Self { environment: environment.clone(), directory }
     }
 
-    /// Durably replaces `file`. Only one thread may write.
+    /// Durably replaces `file`, and returns its length. Only one thread may write.
     pub fn write_file(
         &self,
         file: HolderFile,
         settlement_digest: Digest,
         records: impl Iterator<Item = HolderRecord>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         prepare_directory(&self.environment, &self.directory)?;
         let mut output = TemporaryFile::create(&self.environment, &self.directory)?;
         output.append(&FORMAT.encode_header([0, 0]))?;
@@ -71,7 +71,7 @@ impl HolderFiles {
         let header = FORMAT.encode_header([output.get_length(), index.len() as u64]);
         output.append(&index)?;
         output.overwrite_header(&header)?;
-        output.publish(self.directory.join(file.format_name())).map(drop)
+        output.publish(self.directory.join(file.format_name())).map(|written| written.length)
     }
 
     pub fn remove_dates_before(&self, first_date: TradeDate) -> Result<()> {

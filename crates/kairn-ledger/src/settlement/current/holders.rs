@@ -13,6 +13,8 @@ use crate::{member_table::iter_member_ids, settlement::asset_map::AssetMap};
 
 /// [`HolderCopy::iter_records`] builds the records of about this many balances and trades at a time.
 const MAX_PASS_ITEMS: usize = 4 << 20;
+/// For more assets than this, a copy shares the register, which the next `Settle` must then copy.
+const MAX_COPIED_ASSETS: usize = 1024;
 
 /// A deposit, or with a negative amount a withdrawal.
 type Movement = (MemberId, AssetId, i128);
@@ -102,14 +104,13 @@ impl CurrentSettlement {
     pub fn copy_holders(&self, assets: Option<BTreeSet<AssetId>>) -> Option<HolderCopy> {
         let (business_date, _) =
             self.holders.settled_day.filter(|_| self.closed_batch.is_none())?;
-        // A shared map would make the next `Settle` copy it whole.
         let copy_amounts = |amounts: &Arc<AssetMap>| match &assets {
-            None => amounts.clone(),
-            Some(assets) => {
+            Some(assets) if assets.len() <= MAX_COPIED_ASSETS => {
                 let mut copy = AssetMap::default();
                 assets.iter().for_each(|asset| copy.update(*asset, |_| amounts.get(*asset)));
                 Arc::new(copy)
             }
+            _ => amounts.clone(),
         };
         let mut movements = BTreeMap::new();
         for &(member, asset, amount) in &self.holders.movements {
