@@ -167,3 +167,18 @@ def test_bond_pays_a_coupon_and_is_redeemed(market):
     audit = market.run_process("audit", "--json")
     assert audit.returncode == 0, audit.stderr
     assert json.loads(audit.stdout)["cancelled"] == 2
+
+
+def test_event_is_not_paid_again_by_a_record_with_other_holders(market):
+    market.run_command("asset", "list", BOND)
+    market.run_command("asset", "paying-agent", BOND, "--member", AGENT)
+    market.run_command("deposit", DEALER, BOND, 100)
+    first = distribute_cash(market, "E", "1", "--batch", wait_for_record(market, "record", BOND))
+    assert list_payments(first) == [(DEALER, 100, "accepted")]
+    market.wait_for_settlement(submit_matched_trade(market, "ALL", 100)[0])
+    options = ["--as", AGENT, "--rate=1", "--batch", wait_for_record(market, "record", BOND)]
+    assert "nothing was submitted" in read_failure(
+        market, "distribute", BOND, "--event=E", *options
+    )
+    further = market.run_command("distribute", BOND, "--event=E2", *options)
+    assert list_payments(further) == [(BUYER, 100, "accepted")]

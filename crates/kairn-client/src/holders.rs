@@ -81,7 +81,7 @@ fn build_missing_error(batch: RecordPoint, copy_count: usize) -> ClientError {
         ),
         _ => format!(
             "only one replica has a record of the holders after {subject}, and two must agree; the others were rebuilt \
-             since. The issuer can request a new record with `kairn asset record`"
+             since. For a distribution that has not begun, the issuer can request a new record with `kairn asset record`"
         ),
     })
 }

@@ -288,6 +288,10 @@ impl ApiClient {
         self.get(&["trade"], &[("trade_id", Some(trade_id)), ("trade_date", trade_date)]).await
     }
 
+    pub async fn list_members(&self) -> Result<Vec<String>, ApiClientError> {
+        self.get(&["members"], &()).await
+    }
+
     pub async fn list_holders(
         &self,
         isin: &str,

@@ -1,10 +1,10 @@
-//! The holders of an instrument, for its paying agent.
+//! What a paying agent reads: the members, and the holders of an instrument.
 
 use std::sync::Arc;
 
 use axum::{Json, extract::State, http::StatusCode};
 use kairn_client::ClientError;
-use kairn_protocol::{BatchId, RecordPoint, parse_trade_date};
+use kairn_protocol::{BatchId, MemberId, RecordPoint, parse_trade_date};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -55,4 +55,14 @@ pub(super) async fn list_holders(
     let directory = node.context().directory.refresh(node.client()).await?;
     let holders = Holders::from_record(&directory, &record);
     holders.map(Json).ok_or_else(|| ApiError::unavailable("the record names an unknown member"))
+}
+
+/// Lists the BIC of every member that was ever admitted, in order of admission.
+#[utoipa::path(get, path = "/v1/members",
+    responses((status = OK, description = "The BICs", body = Vec<String>)))]
+pub(super) async fn list_members(State(state): State<Arc<ApiState>>) -> ApiResult<Vec<String>> {
+    let node = state.get_ready_node()?;
+    let directory = node.context().directory.refresh(node.client()).await?;
+    let bics = (0..).map_while(|index| directory.get_bic(MemberId(index)));
+    Ok(Json(bics.map(str::to_owned).collect()))
 }

@@ -63,6 +63,7 @@ fn create_protected_routes(
         .routes(routes!(batches::list_batches))
         .routes(routes!(batches::list_final_trades))
         .routes(routes!(holders::list_holders))
+        .routes(routes!(holders::list_members))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
         .merge(projection_routes)
         .routes(routes!(account::get_status))

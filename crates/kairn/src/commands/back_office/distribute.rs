@@ -3,7 +3,9 @@
 //! A payment's id follows from the ISIN, the event and the holder, and its trade date is the record's business date.
 //! A repeat is therefore a duplicate on whichever day it runs, until that date has left the retention window.
 
-use anyhow::{Context, bail, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_member_api::{
     ApiClient, ApiClientError,
@@ -117,8 +119,8 @@ pub async fn distribute_cash(
         })
     });
     let requests = Vec::from_iter(requests);
-    let checks = stream::iter(&requests).map(|request| check_earlier_payment(client, request));
-    checks.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<()>().await?;
+    check_earlier_payments(client, &format_id_prefix(&distribution.isin, &args.event), &requests)
+        .await?;
     if !args.dry_run {
         let results = client.submit_trades_with_flag(&requests, Some(false)).await?;
         let submitted =
@@ -160,7 +162,7 @@ fn compute_distribution(
     let payments = holders.into_iter().map(|holder| {
         let (member, amount) = (holder.member, compute_amount(holder.balance)?);
         let trade_id = (amount.0 > 0 && member != agent)
-            .then(|| format!("{DISTRIBUTION_ID_PREFIX}{isin}/{}/{member}", args.event));
+            .then(|| format_id_prefix(&isin, &args.event) + &member);
         Ok(Payment {
             member,
             balance: holder.balance,
@@ -192,24 +194,51 @@ fn compute_distribution(
     })
 }
 
-/// The ledger would accept the same id on another date, and would pay the holders that only one of two records has.
-async fn check_earlier_payment(client: &ApiClient, request: &TradeRequest) -> anyhow::Result<()> {
-    let earlier = match client.get_trade(&request.trade_id, None).await {
-        Err(ApiClientError::Response { status: 404, .. }) => return Ok(()),
-        result => result.with_context(|| format!("cannot look up {}", request.trade_id))?,
-    };
-    let has_equal_terms = earlier.trade.as_ref().is_none_or(|trade| {
-        (trade.amount, &trade.settlement_date) == (request.amount, &request.settlement_date)
-    });
-    if earlier.trade_date != request.trade_date || !has_equal_terms {
-        bail!(
-            "nothing was submitted: {} of {} exists, and is from another record, rate or settlement date; repeat the \
-             first command, or choose another --event for a further distribution",
-            request.trade_id,
-            earlier.trade_date
+/// The holder's BIC completes the id.
+fn format_id_prefix(isin: &str, event: &str) -> String {
+    format!("{DISTRIBUTION_ID_PREFIX}{isin}/{event}/")
+}
+
+/// Fails if the event has a payment that is not among `requests`. The ledger would accept the same id on another date,
+/// and would pay the holders that only one of two records has.
+async fn check_earlier_payments(
+    client: &ApiClient,
+    id_prefix: &str,
+    requests: &[TradeRequest],
+) -> anyhow::Result<()> {
+    let requests = BTreeMap::from_iter(requests.iter().map(|it| (&it.trade_id, it)));
+    // The node lacks the terms of some accepted trades.
+    let check_payment = |trade_id: &String,
+                         trade_date: &String,
+                         terms: Option<(U64, &Option<String>)>| {
+        let is_repeated = requests.get(trade_id).is_some_and(|it| {
+            it.trade_date == *trade_date
+                && terms.is_none_or(|terms| terms == (it.amount, &it.settlement_date))
+        });
+        ensure!(
+            is_repeated,
+            "nothing was submitted: {trade_id} of {trade_date} exists, and is from another record, rate or settlement \
+             date; repeat the first command, or choose another --event for a further distribution"
         );
+        Ok(())
+    };
+    // In this order, a row that is accepted meanwhile is found.
+    for row in
+        client.list_queued().await?.trades.iter().filter(|it| it.trade_id.starts_with(id_prefix))
+    {
+        check_payment(&row.trade_id, &row.trade_date, Some((row.amount, &row.settlement_date)))?;
     }
-    Ok(())
+    let check_member = async |bic: String| {
+        let trade_id = format!("{id_prefix}{bic}");
+        let earlier = match client.get_trade(&trade_id, None).await {
+            Err(ApiClientError::Response { status: 404, .. }) => return Ok(()),
+            result => result.with_context(|| format!("cannot look up {trade_id}"))?,
+        };
+        let terms = earlier.trade.as_ref().map(|trade| (trade.amount, &trade.settlement_date));
+        check_payment(&trade_id, &earlier.trade_date, terms)
+    };
+    let checks = stream::iter(client.list_members().await?).map(check_member);
+    checks.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
 }
 
 fn format_distribution(distribution: &Distribution) -> String {
