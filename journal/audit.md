@@ -170,3 +170,17 @@ The history of `kairn bench --replicas 1 --gateways 4 --rate 2000000 --batches 3
 
 That is 2.5 to 2.7 million trades/s. **Wrong guess:** from a profile on a busy host, where the serial replay took 450 ns a trade, that it could not keep up. The changes shortened that thread's work, but it
 then waited for the hashing, in which every job decodes all rows. They were dropped.
+
+## Market traffic with a backlog
+
+`load verify` took 12 minutes and 29 GB for 46 million `market` trades, of which 10 million waited. Two thirds of that was the audit, at about 100,000 trades a second. Its serial thread kept each unsettled trade in one
+hash table, and its id twice in another, with entries of 80 bytes. The trades are now in pages of 64 consecutive numbers, which a batch visits in order, and an id takes one entry of 16 bytes.
+
+`kairn audit --directory` on 6 million trades, of which 2 million waited, once each on an overloaded host:
+
+| version | seconds | CPU seconds | peak memory |
+|---|--:|--:|--:|
+| hash tables | 64 | 70 | 6.0 GiB |
+| pages | 51 | 49 | 2.3 GiB |
+
+A third of the serial thread's time is now the B-trees of the backlog's totals, which could be updated in parallel by member. That was not built. `load verify` also runs the audit beside its reading of the streams.

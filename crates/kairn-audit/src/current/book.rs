@@ -16,11 +16,11 @@ use super::{
     backlog::{Backlog, Blocker},
     instruments::Servicing,
     record::BulkRecord,
+    trade_store::TradeStore,
 };
 use crate::{
     Auditor,
     agreements::AgreementParties,
-    parties::get_parties,
     row_rules::{DatedId, IdHash, IdHasher},
 };
 
@@ -160,9 +160,7 @@ pub(super) struct ClosedTrades {
 
 #[derive(Default)]
 pub(crate) struct Book {
-    pub(crate) trades: HashMap<TradeNumber, BookTrade>,
-    /// Each of `trades`, under both of its parties.
-    numbers: HashMap<(TradeIdentity, MemberId), TradeNumber>,
+    pub(crate) trades: TradeStore,
     pub(crate) migrated_id_hasher: Option<IdHasher>,
     /// The last batch that collected under earlier rules.
     pub(crate) migration_batch: BatchId,
@@ -196,11 +194,10 @@ pub(crate) struct Book {
 impl Book {
     /// Finds the unsettled trade of `party` with `id`.
     pub(super) fn find_by_id(&self, party: MemberId, id: DatedId) -> Option<&BookTrade> {
-        let number = self.numbers.get(&(TradeIdentity::Exact(id), party)).or_else(|| {
+        self.trades.find_by_identity(party, TradeIdentity::Exact(id)).or_else(|| {
             let hash = self.migrated_id_hasher.as_ref()?.hash_id(id);
-            self.numbers.get(&(TradeIdentity::Migrated(hash), party))
-        });
-        self.trades.get(number?)
+            self.trades.find_by_identity(party, TradeIdentity::Migrated(hash))
+        })
     }
 
     /// Returns the numbers in no particular order.
@@ -224,10 +221,7 @@ impl Book {
     }
 
     pub(super) fn remove_trade(&mut self, number: TradeNumber) {
-        let removed = self.trades.remove(&number).expect("the trade is unsettled");
-        for party in get_parties(&removed.trade) {
-            self.numbers.remove(&(removed.identity, party));
-        }
+        self.trades.remove(number).expect("the trade is unsettled");
     }
 
     /// Returns `None` if `member` has no room for another record.
@@ -285,14 +279,10 @@ impl Auditor {
         if number.batch_id() == self.collecting_batch {
             self.book.batches.entry(self.collecting_batch).or_default().number_count += 1;
         }
-        if entry.identity != TradeIdentity::Child {
-            let keys = get_parties(&entry.trade).map(|party| (entry.identity, party));
-            self.book.numbers.extend(keys.map(|key| (key, number)));
-        }
         self.book
             .cancelled
             .extend(entry.is_cancelled().then(|| (number.batch_id().next(), number)));
-        self.book.trades.insert(number, entry);
+        self.book.trades.insert(entry);
         self.update_eligibility(number);
     }
 }

@@ -14,6 +14,7 @@ mod rows;
 mod selection;
 mod servicing;
 mod splits;
+mod trade_store;
 
 pub(crate) use self::{
     book::{Book, BookTrade, IdRecord, TradeIdentity},

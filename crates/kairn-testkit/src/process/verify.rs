@@ -124,7 +124,7 @@ pub async fn verify_run(
                 member_count,
                 max_lost_count,
                 uncured_count,
-                is_audited,
+                is_audited.then_some(batch_id),
                 &runtime,
             )
         })
@@ -158,14 +158,14 @@ async fn limit_reads<T>(reads: impl Future<Output = T>) -> Result<T> {
     result.with_context(|| format!("a replica has not answered every read in {READ_TIMEOUT:?}"))
 }
 
-/// Also returns whether `files` hold any read of a replica.
+/// Audits the history through `audited_batch`. Also returns whether `files` hold any read of a replica.
 fn check_files(
     files: &[PathBuf],
     monitor: &ReplicaMonitor,
     member_count: usize,
     max_lost_count: usize,
     uncured_count: u64,
-    is_audited: bool,
+    audited_batch: Option<BatchId>,
     runtime: &Handle,
 ) -> Result<(Verdict, bool)> {
     let through_index = runtime.block_on(monitor.client.get_identity())?.log_index;
@@ -182,12 +182,20 @@ fn check_files(
         Ok(pages)
     };
     let (genesis, mut verdict) = (&monitor.endpoint.network.genesis, Verdict::default());
-    let mut checker = Checker::read_streams(genesis, member_count, read_stream, &mut verdict)?;
+    // The audit is mostly serial, so it runs beside the reading of the streams.
+    let (checker, audit) = std::thread::scope(|scope| {
+        let audit = audited_batch.map(|BatchId(count)| {
+            (count as usize, scope.spawn(move || runtime.block_on(audit_history(monitor, count))))
+        });
+        let checker = Checker::read_streams(genesis, member_count, read_stream, &mut verdict);
+        (checker, audit.map(|(count, it)| (count, it.join().expect("the audit does not panic"))))
+    });
+    let mut checker = checker?;
     checker.uncured_count = uncured_count;
-    if is_audited {
-        let reports = checker.get_reports();
-        let result = runtime.block_on(audit_history(monitor, reports.len() as u64))?;
-        check_audit(&result.map(|(summary, _)| summary), reports, &mut verdict);
+    if let Some((count, result)) = audit {
+        let reports = checker.get_reports().get(..count);
+        let reports = reports.with_context(|| format!("a stream ends before batch {count}"))?;
+        check_audit(&result?.map(|(summary, _)| summary), reports, &mut verdict);
     }
 
     // Of the trades, only one of each member is kept, to be read from every replica.
