@@ -15,6 +15,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// A replica that led this recently is no candidate. It may have handed over because of a fault,
 /// and this bounds the rate of transfers whatever the measurements say.
 const CANDIDACY_DELAY: Duration = Duration::from_secs(600);
+/// What a leader adds to an acknowledgement if its hypervisor takes all the processor time that it needs.
+const STOLEN_TIME_LATENCY: Duration = Duration::from_millis(40);
 
 struct Peer {
     period_start: Instant,
@@ -29,6 +31,7 @@ struct Peer {
 pub(crate) struct Distances {
     peers: Mutex<BTreeMap<ReplicaId, Peer>>,
     last_leader_time: Mutex<Option<Instant>>,
+    stolen_percent: Mutex<u32>,
 }
 
 impl Distances {
@@ -62,12 +65,17 @@ impl Distances {
         *self.last_leader_time.lock() = Some(Instant::now());
     }
 
+    pub fn set_stolen_percent(&self, percent: u32) {
+        *self.stolen_percent.lock() = percent;
+    }
+
     pub fn has_led_recently(&self) -> bool {
         self.last_leader_time.lock().is_some_and(|time| time.elapsed() < CANDIDACY_DELAY)
     }
 
     /// Returns the round trip to the nearest `needed_count` of `other_voters`, which a commit takes, plus the mean
-    /// round trip from a voter's site, which stands for a gateway's. `None` if too few of them answer.
+    /// round trip from a voter's site, which stands for a gateway's, plus the delay from stolen time. `None` if too
+    /// few of them answer.
     pub fn estimate_leader_latency(
         &self,
         other_voters: &BTreeSet<ReplicaId>,
@@ -82,7 +90,8 @@ impl Distances {
         let mut distances = Vec::from_iter(distances.chain([Duration::ZERO]));
         distances.sort_unstable();
         let mean = distances.iter().sum::<Duration>() / distances.len() as u32;
-        Some(*distances.get(needed_count)? + mean)
+        let stolen_delay = STOLEN_TIME_LATENCY * *self.stolen_percent.lock() / 100;
+        Some(*distances.get(needed_count)? + mean + stolen_delay)
     }
 
     pub fn get_reported_latency(&self, id: ReplicaId) -> Option<Duration> {

@@ -176,6 +176,12 @@ impl Consensus {
         *self.node.lagging_replicas.lock() = replicas;
     }
 
+    /// Sets the share of this machine's demand for processor time that its hypervisor withholds. A leader
+    /// hands over to a replica with a clearly lower one.
+    pub fn set_stolen_percent(&self, percent: u32) {
+        self.node.distances.set_stolen_percent(percent);
+    }
+
     /// See [`kairn_storage::Log::enable_format_3`].
     pub fn enable_log_format_3(&self) {
         self.node.log.enable_format_3();

@@ -1,4 +1,5 @@
-//! Moves the leadership to a replica that is clearly nearer to a majority. See `journal/sites.md`.
+//! Moves the leadership to a replica that would commit clearly faster: it is nearer to a majority, or
+//! loses less processor time. See `journal/sites.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -47,7 +48,7 @@ pub(crate) async fn transfer_leadership_if_distant(
         };
         if let Some((latency, successor)) = candidates.into_iter().filter(is_confirmed).min() {
             let own_latency = estimate_leader_latency(node);
-            tracing::info!(%successor, ?latency, ?own_latency, "handing over leadership to a nearer replica");
+            tracing::info!(%successor, ?latency, ?own_latency, "handing over leadership to a faster replica");
             raft.trigger().transfer_leader(successor.0).await.map_err(FatalError::from_raft)?;
             first_times.clear();
         }

@@ -22,6 +22,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_SAMPLE_COUNT: usize = 600;
 const OLD_SAMPLE_COUNT: usize = 720;
 const OLD_SAMPLE_INTERVAL_MS: u64 = 30_000;
+const STOLEN_PERIOD_MS: u64 = 10_000;
+/// An idle machine counts as having had this demand, so that a few stolen ticks are no large share.
+const MIN_DEMAND_US: u64 = 5_000_000;
 /// The unit of `/proc/stat`, `USER_HZ`, on every architecture that Kairn builds for.
 const TICK_US: u64 = 10_000;
 
@@ -57,6 +60,16 @@ impl UsageHistory {
 
     pub fn get_last_sample(&self) -> Option<UsageSample> {
         self.recent.back().copied()
+    }
+
+    /// Returns the share of the demand for the cores that the hypervisor withheld in the last seconds.
+    pub fn measure_stolen_percent(&self) -> u32 {
+        let Some(last) = self.get_last_sample() else { return 0 };
+        let start_ms = last.time_ms.saturating_sub(STOLEN_PERIOD_MS);
+        self.measure_period(start_ms..last.time_ms).map_or(0, |Usage { counters, .. }| {
+            let demand_us = counters.busy_us + counters.interrupt_us + counters.stolen_us;
+            (100 * counters.stolen_us / demand_us.max(MIN_DEMAND_US)) as u32
+        })
     }
 
     /// Returns the usage between the two samples that are nearest to the Unix times `period_ms`.
@@ -228,6 +241,21 @@ mod tests {
         assert_eq!(count_syncs(29_900_200..29_911_000), Some(11));
         assert_eq!(count_syncs(15_001_000..15_070_000), Some(60));
         assert_eq!(count_syncs(0..1_000_000), None);
+    }
+
+    #[test]
+    fn stolen_share_is_of_the_recent_demand() {
+        let (mut history, mut counters) = (UsageHistory::default(), UsageCounters::default());
+        assert_eq!(history.measure_stolen_percent(), 0);
+        let phases = [(1_500_000, 500_000, 25), (2_000_000, 0, 0), (10_000, 10_000, 2)];
+        for (phase, (busy_us, stolen_us, expected)) in (0..).zip(phases) {
+            for second in 20 * phase..20 * (phase + 1) {
+                counters.busy_us += busy_us;
+                counters.stolen_us += stolen_us;
+                history.add_sample(UsageSample { counters, ..create_sample(0, second) });
+            }
+            assert_eq!(history.measure_stolen_percent(), expected);
+        }
     }
 
     #[test]

@@ -62,6 +62,20 @@ async fn small_gain_moves_no_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_that_loses_clearly_more_processor_time_hands_over() {
+    let mut cluster = launch_sites(1).await;
+    let leader = cluster.wait_for_leader().await;
+    let successor = leader % 5 + 1;
+    for id in 1..=5 {
+        cluster.get_consensus(id).set_stolen_percent(if id == successor { 30 } else { 40 });
+    }
+    assert_eq!(count_elections(&mut cluster, 40).await, 0);
+    cluster.get_consensus(successor).set_stolen_percent(5);
+    assert_eq!(count_elections(&mut cluster, 60).await, 1);
+    assert_eq!(cluster.find_leader(), Some(successor));
+}
+
+#[tokio::test(start_paused = true)]
 async fn larger_surviving_site_leads_after_a_loss() {
     let mut cluster = launch_sites(15).await;
     make_leader(&mut cluster, 1).await;

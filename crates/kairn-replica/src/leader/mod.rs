@@ -127,10 +127,12 @@ fn list_lagging_replicas(node: &Node) -> BTreeSet<ReplicaId> {
 }
 
 /// Tells consensus which replicas should lead only if no other can: the lagging and the removed ones.
+/// Also reports this machine's stolen time.
 pub(crate) fn update_leader_preference(node: &Node) {
     let mut replicas = list_lagging_replicas(node);
     replicas.extend(node.get_directory().list_removed_replicas());
     node.consensus.set_lagging_replicas(replicas);
+    node.consensus.set_stolen_percent(node.usage.lock().measure_stolen_percent());
 }
 
 /// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
