@@ -13,7 +13,6 @@ use super::{
     error::ApiError,
     freshness::{is_node_ready, wait_for_network},
     problems::list_problems,
-    shortfalls::read_shortfalls,
     state::ApiState,
     types::NetworkState,
 };
@@ -57,7 +56,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
         start_times.get_or_create(&[("reason", outage.code)]).set(start_seconds as i64);
     }
     registry.register("outage_start_time_seconds", "When each current outage began", start_times);
-    let shortfalls = read_shortfalls(&node).await;
+    let shortfalls = state.recent_shortfalls.read_recent(&node).await;
     let books = node.context().books.read().await;
     let gauges = [
         ("ready", "1 while the books are current", u64::from(is_ready)),

@@ -9,9 +9,7 @@ use kairn_client::SubmitDelay;
 use kairn_member::{Delay, MemberNode, NodeRole};
 use kairn_protocol::{Problem, TradeDate};
 
-use super::{
-    shortfalls::read_shortfalls, state::ApiState, state::NetworkProbe, types::NetworkState,
-};
+use super::{state::ApiState, state::NetworkProbe, types::NetworkState};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer trades wait behind a full window whenever a few answers are late.
@@ -61,7 +59,7 @@ pub(super) async fn list_problems(
 }
 
 async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Problem> {
-    let is_uncovered = !read_shortfalls(node).await.amounts.is_empty();
+    let is_uncovered = !state.recent_shortfalls.read_recent(node).await.amounts.is_empty();
     let books = node.context().books.read().await;
     let is_suspended = books.is_suspended();
     let has_policy = state.funding.batch_cash_limit.is_some();

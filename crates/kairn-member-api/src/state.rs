@@ -24,6 +24,7 @@ use super::{
     names::Names,
     responses::ResponseLimit,
     shared_scan::SharedScan,
+    shortfalls::RecentShortfalls,
     types::NetworkState,
 };
 
@@ -83,6 +84,7 @@ pub(crate) struct ApiState {
     /// For projections, which keep their permits while they wait for a scan.
     pub(super) projection_responses: ResponseLimit,
     pub(super) exposure_scans: SharedScan<Arc<Exposures>>,
+    pub(super) recent_shortfalls: RecentShortfalls,
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
     /// When the last probe ended, and its result. It is held during a probe.
@@ -118,6 +120,7 @@ impl ApiState {
             queued_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             projection_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             exposure_scans: SharedScan::default(),
+            recent_shortfalls: RecentShortfalls::default(),
             agreement_lock: Default::default(),
             last_probe: Default::default(),
         })
