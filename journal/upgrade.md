@@ -64,6 +64,12 @@ must look for such ids once, and set `skips_padded_id_check`. With that setting,
 - **The index's writer of format 1.** Index files are part of the certified snapshot. A date that began in format 1 continues in it, and a replica that replays the activation must
   produce the same files as a peer with 0.6.0. Chunks and segments are local, so they needed no switch.
 - **The release of the policy's holds, the early idempotency keys, and the repeat of an early funding stop.** A restored backup of rules 3 has all three in its stream.
+- **The refusal of dates that can have ids with spaces.** It serves no old program, but a restored ledger of 0.4.0, and F385 is its price.
 - **The deposit journal's record of a confirmed entry.** The ledger forgets an outcome after 256 commands.
+
+## Old backups
+
+`tools/rehearse_restore.py` took backups with the real 0.4.0, 0.5.0 and 0.6.0, on three replicas, and followed the runbook with this release. The first run with 0.4.0 failed:
+its `kairn init` wrote `allow_lost_majority`, which this release refuses by name. The changelog said so, but not the page that a restore follows.
 
 The simulation no longer activates rules, because its members cannot run under earlier ones.
