@@ -4,7 +4,7 @@ use kairn_protocol::{
     AssetId, BatchId, BusinessDay, CarriedTrades, FundingCall, Trade, TradeNumberSet,
 };
 
-use super::book::TradeState;
+use super::book_trade::TradeState;
 use crate::{
     Auditor, TradeStep, ViolationKind,
     account::net_trades,

@@ -5,7 +5,8 @@ use kairn_protocol::{BatchId, BatchReport, MemberId, RollReason, Statement, Trad
 
 use super::{
     backlog::Blocker,
-    book::{BookTrade, ClosedTrades, TradeState},
+    book::ClosedTrades,
+    book_trade::{BookTrade, TradeState},
 };
 use crate::{
     Auditor, BatchSummary, TradeStep, ViolationKind,

@@ -2,7 +2,7 @@
 
 use kairn_protocol::{BusinessDay, Event, MemberId, RollReason, TradeDate, TradeKey, TradeNumber};
 
-use super::book::{BookTrade, TradeState};
+use super::book_trade::{BookTrade, TradeState};
 use crate::{Auditor, chunk::Streams, parties::get_parties, violation::Check};
 
 impl BookTrade {

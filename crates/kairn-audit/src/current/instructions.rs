@@ -5,7 +5,7 @@ use kairn_protocol::{
     TermsDigest, Trade, TradeInstruction, TradeNumber, TradeReference,
 };
 
-use super::book::{BookTrade, TradeState};
+use super::book_trade::{BookTrade, TradeState};
 use crate::{
     Auditor, TradeStep,
     chunk::{DecodedCommand, Streams},

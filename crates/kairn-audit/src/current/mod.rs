@@ -2,6 +2,7 @@
 
 mod backlog;
 mod book;
+mod book_trade;
 mod calls;
 mod close;
 mod eligibility;
@@ -17,6 +18,7 @@ mod splits;
 mod trade_store;
 
 pub(crate) use self::{
-    book::{Book, BookTrade, IdRecord, TradeIdentity},
+    book::{Book, IdRecord},
+    book_trade::{BookTrade, TradeIdentity},
     record::PartyRecord,
 };

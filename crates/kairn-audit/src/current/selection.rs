@@ -2,7 +2,7 @@
 
 use kairn_protocol::{BatchReport, Exclusion, MemberId, Trade};
 
-use super::{backlog::Leg, book::TradeState, priority::Selection};
+use super::{backlog::Leg, book_trade::TradeState, priority::Selection};
 use crate::{
     Auditor, ViolationKind,
     funding::{CLOSING_ROUND, FundingBatch, NO_ROUND, list_exclusion_rounds},

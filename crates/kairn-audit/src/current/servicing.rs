@@ -8,7 +8,7 @@ use kairn_protocol::{
 };
 
 use super::{
-    book::{BookTrade, TradeState},
+    book_trade::{BookTrade, TradeState},
     instructions::Notices,
 };
 use crate::{

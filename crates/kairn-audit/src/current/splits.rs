@@ -7,7 +7,7 @@ use kairn_protocol::{
 
 use super::{
     Book, BookTrade, TradeIdentity,
-    book::{Descent, TradeState},
+    book_trade::{Descent, TradeState},
 };
 use crate::{
     Auditor,

@@ -5,7 +5,7 @@ use std::{hash::BuildHasher, ops::Index};
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable, hash_map::Entry};
 use kairn_protocol::{MemberId, TradeNumber};
 
-use super::book::{BookTrade, TradeIdentity};
+use super::book_trade::{BookTrade, TradeIdentity};
 use crate::parties::get_parties;
 
 const PAGE_LENGTH: usize = 64;
