@@ -96,7 +96,7 @@ def wait_until(predicate: Callable[[], bool]) -> None:
 
 
 def format_csv(rows: list[Row]) -> str:
-    return "\n".join([",".join(rows[0]), *(",".join(row.values()) for row in rows)])
+    return "\n".join([",".join(rows[0]), *(",".join(row.values()) for row in rows), ""])
 
 
 def read_endpoint(session: Session, bic: str) -> tuple[str, str]:

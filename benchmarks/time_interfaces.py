@@ -9,6 +9,7 @@ With --submit-runs, the buyers keep funding, and it times only the submissions a
 
 import json
 import shutil
+from collections import Counter
 from collections.abc import Callable
 
 from playwright.sync_api import sync_playwright
@@ -107,6 +108,24 @@ def time_issuer(session: Session) -> None:
         issuer.get_supply()
     with session.measure("python movements"):
         session.check_count(sum(len(page.movements) for page in issuer.iterate_movements(cursor)))
+
+
+def time_holders(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    """Time the busiest instrument. A payment would change the counts of the later steps."""
+    [(isin, pending_count)] = Counter(row["isin"] for row in rows).most_common(1)
+    agent = rows[0]["seller"]
+    session.run_kairn("asset", "paying-agent", isin, f"--member={agent}")
+    batch_id = json.loads(session.run_kairn("asset", "record", isin, "--json"))["batch_id"]
+    wait_until(lambda: client.get_status().settled_batch >= batch_id)
+    distribution = [f"--batch={batch_id}", f"--as={agent}", "--event=1", "--rate=1", "--dry-run"]
+    for command, options, field in [
+        ("holders", [], "pending_trades"),
+        ("distribute", distribution, "claims"),
+    ]:
+        with session.measure(f"cli {command}"):
+            output = session.run_kairn(command, isin, *options, "--json")
+        if (actual_count := len(json.loads(output)[field])) != pending_count:
+            raise RuntimeError(f"got {actual_count} {field}, expected {pending_count}")
 
 
 def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
@@ -250,6 +269,7 @@ def time_interfaces(session: Session, bics: list[str]) -> None:
             read_rows(session, client, rows)
             if index == 0:
                 time_pages(session, buyer)
+                time_holders(session, client, rows)
             session.run_kairn("operator", "suspend", buyer)
             with session.measure(f"{name} close out"):
                 cancel_trades(session, seller, buyer)
