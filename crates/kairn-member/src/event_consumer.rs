@@ -7,7 +7,7 @@ use futures::{
     future::{Fuse, maybe_done},
 };
 use kairn_client::EventPage;
-use kairn_outbox::KnownTrade;
+use kairn_outbox::{ExpiredRow, KnownTrade};
 use kairn_protocol::{
     BatchId, CertificateError, Genesis, Identity, LogIndex, Parameters, ReplicaId,
 };
@@ -229,6 +229,8 @@ impl AppliedPage {
             && self.result.is_ok()
             && statements.is_empty()
             && !(*has_funding_changed || *has_epoch_changed)
+            // `adopt_expired_rows` would read the books.
+            && self.update.recorded.iter().all(|it| ExpiredRow::list_recorded(it).is_empty())
     }
 }
 
