@@ -15,7 +15,7 @@ python3 tools/promise_check target/release/kairn --seed 1    # about 10 minutes;
 python3 tools/promise_check target/release/kairn --seed 1 --recoveries --duration 300 --rate 600    # one loss of data after another
 ```
 
-It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the 31 promises. A promise without any check fails the run.
+It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the promises, and [the check of 0.7.0](release-check-0.7.md) the load and faults that this page lacks. A promise without any check fails the run.
 `test_checker.py` corrupts a correct record once for each rule. The seed fixes the load and the order of faults, but not their timing.
 
 - **Network.** 5 replicas and 2 gateways, each in a network namespace; 7 members, of which 3 have a standby; batches of one second.

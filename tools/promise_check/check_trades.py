@@ -122,7 +122,9 @@ def check_suspensions(history: History, report: Report) -> None:
         member = history.members[suspension.member]
         for batch_id in suspension.batch_ids:
             evidence = (suspension, batch_id)
-            has_new_trades = bool(member.new_numbers[batch_id])
+            # A suspended member may split a trade.
+            new_trades = member.list_trades(member.new_numbers[batch_id])
+            has_new_trades = any(trade.parent_number is None for trade in new_trades)
             report.check_rule("Suspension", "no new trade", not has_new_trades, evidence)
             has_settled = bool(member.settled_numbers.get(batch_id))
             report.check_rule("Suspension", "no settled trade", not has_settled, evidence)

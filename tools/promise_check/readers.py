@@ -19,6 +19,7 @@ from .recorder import RETRY_INTERVAL_SECONDS, Recorder, map_concurrently
 
 # The command line's default. Reads of history have a low priority, so a busy host delays them.
 HISTORY_TIMEOUT_MS = 10_000
+CONNECT_TIMEOUT_MESSAGE = "deadline has elapsed"
 
 
 def get_cursor(pages: list[Page]) -> int:
@@ -97,11 +98,18 @@ def read_foreign_trade(recorder: Recorder, generator: random.Random) -> None:
             recorder.record.add_observation("Privacy", f"a look-up by {bic}", details, None)
 
 
-def read_batch(recorder: Recorder, replica: int, batch_id: int, timeout_ms: int = 3000) -> bool:
-    """Return whether the replica has the batch's certificate."""
+def read_batch(recorder: Recorder, replica: int, batch_id: int, is_final: bool = False) -> bool:
+    """Return whether the replica has the batch's certificate.
+
+    With `is_final`, a connection that times out is no answer, and raises CheckError.
+    """
+    timeout_ms = HISTORY_TIMEOUT_MS if is_final else 3000
     result = recorder.network.try_command(
         "batch", batch_id, f"--replica={replica}", "--as=auditor", f"--timeout-ms={timeout_ms}"
     )
+    if is_final and result.returncode != 0:
+        recorder.print_step(f"reading batch {batch_id}: {result.stderr.strip()}")
+        check_equal("whether it timed out", CONNECT_TIMEOUT_MESSAGE in result.stderr, False)
     batch = json.loads(result.stdout) if result.returncode == 0 else {}
     if not batch.get("positions_digest"):
         return False
@@ -203,7 +211,8 @@ def read_final_history(recorder: Recorder) -> None:
 
     def read_batches(node: str) -> None:
         for batch_id in range(1, audit["batch_count"] + 1):
-            is_present = read_batch(recorder, get_node_id(node), batch_id, HISTORY_TIMEOUT_MS)
+            read = partial(read_batch, recorder, get_node_id(node), batch_id, is_final=True)
+            is_present = recorder.retry_call(f"batch {batch_id} on {node}", read)
             record.add_observation("History", f"batch {batch_id} on {node}", is_present, True)
         if (directory := network.get_path(node, "data")).exists():
             network.wait_for_check(partial(audit_directory, directory))
