@@ -374,6 +374,10 @@ async fn stop_standby(node: &MemberNode, start: RequestStart) -> ApiError {
     }
     let stored = timeout(FUNDING_SETTING_TIMEOUT, context.funding_switch.add_standby_stop(context));
     ApiError::outcome_unknown(match stored.await {
+        Ok(Ok(())) if context.role.check_active().is_ok() => {
+            "this node has just taken over, and may have answered a funding call before it stored \
+             the stop; repeat the request until it succeeds"
+        }
         Ok(Ok(())) => {
             "this node is not the active one. It has stored the stop, and will not fund if it takes \
              over, but the active node may still fund; repeat the request there until it succeeds"
