@@ -23,4 +23,4 @@ The books accept a sweep only if it leaves exactly the threshold that the member
 **The cost.** While any member has a threshold, every member's statement is complete one interval later, and a day that opens at the previous cut-off loses that interval. Other networks have no such batch.
 
 **A mistake of the first version.** It kept the threshold through a loss of data. The first batch after the resumption would have ended the restored day again, and redeemed cash that the central bank had paid out for the lost sweep.
-A restore now removes the thresholds, and a node registers its own only after a batch of the new history has settled.
+A restore now removes the thresholds, and a node registers its own only after an open batch of the new history has settled. At first any batch sufficed ([F493](bugs/F493-restored-day-is-swept-again.md)).

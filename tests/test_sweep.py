@@ -12,6 +12,7 @@ from test_business_week import (  # noqa: F401
     CUTOFF_HOUR,
     DEALER,
     OPENING_HOUR,
+    Week,
     build_trade,
     clock,
     set_calendar,
@@ -27,6 +28,12 @@ THRESHOLD = 1000
 def get_cash(member):
     member.get_projection()
     return next(it.balance for it in member.get_balances().holdings if it.asset == CASH)
+
+
+def set_threshold(network):
+    path = network.get_config_path(network.buyer_node)
+    setting = f"[funding]\nsweep_threshold = {THRESHOLD}"
+    path.write_text(path.read_text().replace("[funding]", setting))
 
 
 def test_sweep_applies_once_across_a_takeover_and_is_in_its_statement(clock, network):  # noqa: F811
@@ -51,9 +58,7 @@ def test_sweep_applies_once_across_a_takeover_and_is_in_its_statement(clock, net
     set_calendar(network, [first_date, second_date])
     network.crash_nodes(network.buyer_node)
     network.set_option(network.buyer_node, "standby", "false\nlease_timeout_ms = 1000")
-    path = network.get_config_path(network.buyer_node)
-    setting = f"[funding]\nsweep_threshold = {THRESHOLD}"
-    path.write_text(path.read_text().replace("[funding]", setting))
+    set_threshold(network)
     copy_node(network, "data*", "node.log")
     network.set_option(SECOND_NODE, "standby", "true")
     for node, name in [(network.buyer_node, BANK), (SECOND_NODE, "second")]:
@@ -85,3 +90,41 @@ def test_sweep_applies_once_across_a_takeover_and_is_in_its_statement(clock, net
     redeemed = [int(it["amount"]) for it in movements if it["kind"] == "redemption"]
     assert redeemed == [first_amount, 5]
     assert network.run_command("audit")["settled"] == 1
+
+
+def test_restored_day_is_not_swept_again_and_the_next_one_is(clock, network):  # noqa: F811
+    def end_day(week, date):
+        """Return the bank's cash after the day's last batch."""
+        network.wait_for_batches(3)
+        week.confirm_time()
+        week.wait_for_state("closed", date + timedelta(1))
+        network.wait_for_batches(2)
+        return get_cash(week.clients[BANK])
+
+    first_date, second_date = (datetime.now(UTC).date() + timedelta(it) for it in (1, 2))
+    set_calendar(network, [first_date, second_date])
+    network.stop_node(network.buyer_node)
+    set_threshold(network)
+    network.start_nodes(network.buyer_node)
+    network.wait_for_member(BANK)
+    with network.connect_member(BANK) as bank, network.connect_member(DEALER) as dealer:
+        week, opening_cash = Week(network, clock, {BANK: bank, DEALER: dealer}), get_cash(bank)
+        week.open_day(first_date)
+        network.wait_for_batches(2)
+        network.run_command("backup", "backup")
+        week.advance_clock(first_date, CUTOFF_HOUR)
+        assert end_day(week, first_date) == THRESHOLD
+
+    network.restore_replicas("backup")
+    network.rebuild_trusting_members()
+    for bic in (BANK, DEALER):
+        network.run_command("funding", "resume", "--as", bic)
+    network.run_command("operator", "resume")
+    with network.connect_member(BANK) as bank, network.connect_member(DEALER) as dealer:
+        week = Week(network, clock, {BANK: bank, DEALER: dealer})
+        # Batches of the new history settle before the operator confirms the time (F493).
+        assert end_day(week, first_date) == opening_cash
+        week.open_day(second_date)
+        network.wait_for_batches(2)
+        week.advance_clock(second_date, CUTOFF_HOUR)
+        assert end_day(week, second_date) == THRESHOLD

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::Command;
+use kairn_protocol::{Command, HistoryEpochId};
 
 use crate::{MemberError, context::Context};
 
@@ -17,9 +17,14 @@ pub async fn register_sweep_threshold(
         context.wait_until_acting().await;
         let books = context.books.read().await;
         let (registered, settled_batch) = (books.get_sweep_threshold(), books.settled_batch());
-        // After a loss of data, the first batch may end a day whose lost sweep the issuer has paid out already.
-        let is_recovering = books.is_member_recovering()
-            || books.checkpoint().history_epoch().is_some_and(|it| it != context.history_epoch);
+        // After a loss of data, the restored day may be one whose lost sweep the issuer has paid out already. It has ended,
+        // or is before its cut-off, only once an open batch of the new history has settled.
+        let checkpoint = books.checkpoint();
+        let awaits_open_batch = context.history_epoch != HistoryEpochId::default()
+            && registered.is_none()
+            && (checkpoint.history_epoch() != Some(context.history_epoch)
+                || checkpoint.get_business_day().is_some_and(|day| !day.is_open));
+        let is_recovering = books.is_member_recovering() || awaits_open_batch;
         let has_calendar = books.get_business_day().is_some();
         drop(books);
         if threshold.is_some() && !has_calendar && !std::mem::replace(&mut has_warned, true) {
