@@ -125,6 +125,7 @@ Each entry records one design decision or measurement: the problem, the options 
 ## Reviews
 
 - [The independent check of release 0.7.0](release-check-0.7.md)
+- [Import cycles](import-cycles.md)
 - [An independent check of three changes of 0.7.0](independent-check-0.7.md)
 - [A check of the active set](active-set-check.md)
 - [The independent check](independent-check.md)

@@ -284,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn members_that_fill_the_table_leave_room_for_a_replica() {
+    fn members_that_fill_the_table_leave_capacity_for_a_replica() {
         let is_replica = Arc::new(|key: &PublicKey| key.0[0] == 0);
         let table = ConnectionTable::with_reserve(8, Arc::new(|_| true), Some(is_replica));
         let keys = [1, 2, 3, 4, 5, 6, 7, 8, 0, 0];

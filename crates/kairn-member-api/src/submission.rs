@@ -94,7 +94,7 @@ pub(super) async fn submit_trades(
     let holds_conflicts = parameters.holds_conflicts.unwrap_or(state.holds_conflicts);
     rows.valid_rows.iter_mut().for_each(|row| row.ignores_conflict = !holds_conflicts);
     // With room in the outbox, the request waits only for earlier submissions.
-    let queueing_time = match outbox.has_room(rows.valid_rows.len())? {
+    let queueing_time = match outbox.has_capacity(rows.valid_rows.len())? {
         true => MAX_QUEUEING_TIME,
         false => timeout.min(MAX_QUEUEING_TIME),
     };

@@ -26,7 +26,7 @@ pub(crate) struct BooksWindow {
 }
 
 impl BooksWindow {
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.limit_rows.is_none_or(|limit| self.row_count < limit)
     }
 
@@ -70,7 +70,7 @@ mod tests {
 
     fn count_allowed_groups(window: &mut BooksWindow, first_sequence: u64) -> u64 {
         let mut sequence = first_sequence;
-        while window.has_room() {
+        while window.has_capacity() {
             window.record_answer(sequence, 1_000, false);
             sequence += 1;
         }

@@ -89,12 +89,12 @@ impl GroupStream {
     /// Returns when to send rows that are ready from `ready_time`, or `None` while the windows have no room.
     pub fn find_send_time(&self, ready_time: Instant, is_full: bool) -> Option<Instant> {
         let count_partial = || self.open.iter().filter(|group| group.is_partial).count();
-        let has_room = self.get_unread_sequences().count() < SEQUENCE_WINDOW / 2
+        let has_capacity = self.get_unread_sequences().count() < SEQUENCE_WINDOW / 2
             && self.open_row_count < self.answer_rate.clamp(MIN_WINDOW_ROWS, MAX_WINDOW_ROWS)
-            && self.books_window.has_room()
+            && self.books_window.has_capacity()
             && (is_full || count_partial() < self.pacer.compute_window());
         let backlog = if is_full { Backlog::Full } else { Backlog::Trades };
-        has_room.then(|| self.pacer.find_send_time(backlog, ready_time))
+        has_capacity.then(|| self.pacer.find_send_time(backlog, ready_time))
     }
 
     /// `group` has the next sequence.

@@ -26,25 +26,25 @@ const MAX_RECORDED_IDS: usize = 1 << 22;
 /// The length of [`RequestOrder::match_versions`], which then takes 4 MiB.
 const MAX_MATCH_VERSIONS: usize = 1 << 18;
 /// The length of [`RequestOrder::notices`].
-const MAX_NOTICE_POSITIONS: usize = 1 << 16;
+const MAX_NOTICE_TIMESTAMPS: usize = 1 << 16;
 
-/// A value of a counter that only increases while the process runs.
-type Position = u64;
+/// A logical timestamp: a value of a counter that only increases while the process runs.
+type Timestamp = u64;
 
-/// A [`Position`] as a client holds it. A restart or a takeover loses the tables that it is compared with.
+/// A [`Timestamp`] as a client holds it. A restart or a takeover loses the tables that it is compared with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OrderToken {
     process_id: u64,
     epoch: NodeEpoch,
-    position: Position,
+    timestamp: Timestamp,
     /// Whether the process had claimed `epoch`, so that other processes can derive the version.
     is_own_epoch: bool,
 }
 
 impl fmt::Display for OrderToken {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { process_id, epoch, position, is_own_epoch } = self;
-        write!(formatter, "{process_id}-{epoch}-{position}-{}", u8::from(*is_own_epoch))
+        let Self { process_id, epoch, timestamp, is_own_epoch } = self;
+        write!(formatter, "{process_id}-{epoch}-{timestamp}-{}", u8::from(*is_own_epoch))
     }
 }
 
@@ -54,7 +54,7 @@ impl OrderToken {
         Some(Self {
             process_id: fields.next()?.parse().ok()?,
             epoch: NodeEpoch(fields.next()?.parse().ok()?),
-            position: fields.next()?.parse().ok()?,
+            timestamp: fields.next()?.parse().ok()?,
             is_own_epoch: fields.next()? == "1",
         })
     }
@@ -63,8 +63,8 @@ impl OrderToken {
 /// When a request began.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestStart {
-    /// The position at which the node received the request.
-    arrival: Position,
+    /// The timestamp at which the node received the request.
+    arrival: Timestamp,
     /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
     token: Option<Option<OrderToken>>,
     /// The token of the first attempt, from any process, if this one repeats a submission with a new one.
@@ -96,46 +96,46 @@ pub enum Topic {
 #[derive(Default)]
 struct Epochs {
     current: NodeEpoch,
-    first_valid_position: Position,
-    /// The epochs that this process has claimed in a row, up to `current`, each with its first position.
-    claimed: Vec<(Position, NodeEpoch)>,
+    first_valid_timestamp: Timestamp,
+    /// The epochs that this process has claimed in a row, up to `current`, each with its first timestamp.
+    claimed: Vec<(Timestamp, NodeEpoch)>,
 }
 
-/// The latest position for each date and id.
+/// The latest timestamp for each date and id.
 #[derive(Default)]
 struct IdTable {
-    positions: FxHashMap<u64, Position>,
-    highest_position: Position,
-    /// The highest evicted position.
-    floor: Position,
+    timestamps: FxHashMap<u64, Timestamp>,
+    highest_timestamp: Timestamp,
+    /// The highest evicted timestamp.
+    floor: Timestamp,
 }
 
 impl IdTable {
-    fn record_ids(&mut self, ids: impl IntoIterator<Item = u64>, position: Position) {
+    fn record_ids(&mut self, ids: impl IntoIterator<Item = u64>, timestamp: Timestamp) {
         for id in ids {
-            let latest = self.positions.entry(id).or_default();
-            *latest = position.max(*latest);
-            self.highest_position = position.max(self.highest_position);
+            let latest = self.timestamps.entry(id).or_default();
+            *latest = timestamp.max(*latest);
+            self.highest_timestamp = timestamp.max(self.highest_timestamp);
         }
-        if self.positions.len() > MAX_RECORDED_IDS {
-            let mut positions = Vec::from_iter(self.positions.values().copied());
-            let median = *positions.select_nth_unstable(self.positions.len() / 2).1;
-            self.positions.retain(|_, position| *position > median);
+        if self.timestamps.len() > MAX_RECORDED_IDS {
+            let mut timestamps = Vec::from_iter(self.timestamps.values().copied());
+            let median = *timestamps.select_nth_unstable(self.timestamps.len() / 2).1;
+            self.timestamps.retain(|_, timestamp| *timestamp > median);
             self.floor = self.floor.max(median);
         }
     }
 
-    /// Returns whether any of `ids` was recorded after `position`. It fails if such a record may be evicted.
+    /// Returns whether any of `ids` was recorded after `timestamp`. It fails if such a record may be evicted.
     fn has_later_id(
         &self,
         ids: impl IntoIterator<Item = u64>,
-        position: Position,
+        timestamp: Timestamp,
     ) -> Result<bool, OutboxError> {
-        if position < self.floor {
+        if timestamp < self.floor {
             return Err(OutboxError::StaleOrderToken);
         }
-        Ok(self.highest_position > position
-            && ids.into_iter().any(|id| self.positions.get(&id) > Some(&position)))
+        Ok(self.highest_timestamp > timestamp
+            && ids.into_iter().any(|id| self.timestamps.get(&id) > Some(&timestamp)))
     }
 }
 
@@ -147,12 +147,12 @@ fn hash_id((trade_date, trade_id): (TradeDate, TradeId)) -> u64 {
 #[derive(Default)]
 pub struct RequestOrder {
     process_id: u64,
-    last_position: AtomicU64,
+    last_timestamp: AtomicU64,
     /// When the latest submission began.
-    submission_position: AtomicU64,
+    submission_timestamp: AtomicU64,
     /// `None` until the node has a role.
     epochs: Mutex<Option<Epochs>>,
-    topics: Mutex<FxHashMap<Topic, Position>>,
+    topics: Mutex<FxHashMap<Topic, Timestamp>>,
     /// When each id was last rejected. A submission from before then must not add its trade.
     rejections: Mutex<IdTable>,
     /// When the last release of each id began. A cancellation from before then must not apply.
@@ -160,9 +160,9 @@ pub struct RequestOrder {
     /// The versions of the latest matches by number that are below their group's, which is the only one that the books
     /// have. The oldest is first.
     match_versions: Mutex<VecDeque<(TradeNumber, RequestVersion)>>,
-    /// Each request up to the position began before the node read its counterparties' trades from the number on. Both
+    /// Each request up to the timestamp began before the node read its counterparties' trades from the number on. Both
     /// ascend.
-    notices: Mutex<VecDeque<(Position, TradeNumber)>>,
+    notices: Mutex<VecDeque<(Timestamp, TradeNumber)>>,
 }
 
 impl RequestOrder {
@@ -171,26 +171,27 @@ impl RequestOrder {
         Arc::new(Self { process_id, ..Self::default() })
     }
 
-    pub(crate) fn take_position(&self) -> Position {
-        self.last_position.fetch_add(1, Ordering::Relaxed) + 1
+    pub(crate) fn take_timestamp(&self) -> Timestamp {
+        self.last_timestamp.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    pub(crate) fn skip_positions(&self, position: Position) {
-        self.last_position.fetch_max(position, Ordering::Relaxed);
+    pub(crate) fn skip_timestamps(&self, timestamp: Timestamp) {
+        self.last_timestamp.fetch_max(timestamp, Ordering::Relaxed);
     }
 
     /// `epoch` is the member's active one as far as the caller knows, or 0 before the node has a role.
     pub fn issue_token(&self, epoch: NodeEpoch) -> OrderToken {
         let epochs = self.epochs.lock();
         let own_epoch = epochs.as_ref().and_then(|it| Some(it.claimed.last()?.1));
-        let (process_id, position) = (self.process_id, self.take_position());
-        OrderToken { process_id, epoch, position, is_own_epoch: own_epoch == Some(epoch) }
+        let (process_id, timestamp) = (self.process_id, self.take_timestamp());
+        OrderToken { process_id, epoch, timestamp, is_own_epoch: own_epoch == Some(epoch) }
     }
 
     /// `token` is the text that the request carries.
     pub fn start_request(&self, token: Option<&str>) -> RequestStart {
-        let arrival = self.take_position();
-        let is_issued = |it: &OrderToken| it.process_id == self.process_id && it.position < arrival;
+        let arrival = self.take_timestamp();
+        let is_issued =
+            |it: &OrderToken| it.process_id == self.process_id && it.timestamp < arrival;
         let token = token.map(|text| OrderToken::parse_text(text).filter(is_issued));
         RequestStart { arrival, token, first_token: None }
     }
@@ -203,22 +204,22 @@ impl RequestOrder {
     /// Takes an epoch that this process has claimed. `is_renewal` says that no other node was active just before.
     pub fn record_claim(&self, epoch: NodeEpoch, is_renewal: bool) {
         let mut epochs = self.epochs.lock();
-        let position = self.take_position();
+        let timestamp = self.take_timestamp();
         let kept = match epochs.take() {
             None if is_renewal => Some(Epochs::default()),
             previous => previous.filter(|it| is_renewal && it.current.next() == epoch),
         };
-        let new = Epochs { first_valid_position: position, ..Epochs::default() };
+        let new = Epochs { first_valid_timestamp: timestamp, ..Epochs::default() };
         let epochs = epochs.insert(Epochs { current: epoch, ..kept.unwrap_or(new) });
-        epochs.claimed.push((position, epoch));
+        epochs.claimed.push((timestamp, epoch));
     }
 
     /// Takes the epoch of another process, while this one is not active.
     pub fn record_other_epoch(&self, epoch: NodeEpoch) {
         let mut epochs = self.epochs.lock();
         if epochs.as_ref().is_none_or(|it| it.current != epoch) {
-            let first_valid_position = self.take_position();
-            *epochs = Some(Epochs { current: epoch, first_valid_position, claimed: Vec::new() });
+            let first_valid_timestamp = self.take_timestamp();
+            *epochs = Some(Epochs { current: epoch, first_valid_timestamp, claimed: Vec::new() });
         }
     }
 
@@ -230,7 +231,7 @@ impl RequestOrder {
     ) -> Result<(), OutboxError> {
         let is_valid = |token: OrderToken| {
             let is_covered =
-                |it: &Epochs| it.current == epoch && token.position >= it.first_valid_position;
+                |it: &Epochs| it.current == epoch && token.timestamp >= it.first_valid_timestamp;
             token.epoch == epoch || self.epochs.lock().as_ref().is_some_and(is_covered)
         };
         match start.token {
@@ -245,38 +246,41 @@ impl RequestOrder {
         self.check_token_in_epoch(start, epoch)
     }
 
-    fn get_position(&self, start: &RequestStart) -> Result<Position, OutboxError> {
+    fn get_timestamp(&self, start: &RequestStart) -> Result<Timestamp, OutboxError> {
         self.check_token(start)?;
-        Ok(start.token.flatten().map_or(start.arrival, |token| token.position))
+        Ok(start.token.flatten().map_or(start.arrival, |token| token.timestamp))
     }
 
     /// Returns the version of the request. Until the process has claimed an epoch, its epoch is 0, unless it is that of
     /// a first token.
     pub fn get_version(&self, start: &RequestStart) -> Result<RequestVersion, OutboxError> {
-        let position = self.get_position(start)?;
+        let timestamp = self.get_timestamp(start)?;
         let epochs = self.epochs.lock();
         let claimed = epochs.as_ref().map_or(&[][..], |it| &it.claimed);
-        let span = claimed.iter().rfind(|(first, _)| *first <= position).or(claimed.first());
-        let version = span.map(|it| RequestVersion::new(it.1, position));
+        let span = claimed.iter().rfind(|(first, _)| *first <= timestamp).or(claimed.first());
+        let version = span.map(|it| RequestVersion::new(it.1, timestamp));
         let first_token = start.first_token.filter(|it| it.is_own_epoch);
-        let first_version = first_token.map(|it| RequestVersion::new(it.epoch, it.position));
+        let first_version = first_token.map(|it| RequestVersion::new(it.epoch, it.timestamp));
         let versions = first_version.filter(|it| it.epoch() > NodeEpoch(0)).into_iter();
-        Ok(versions.chain(version).min().unwrap_or(RequestVersion::new(NodeEpoch(0), position)))
+        Ok(versions.chain(version).min().unwrap_or(RequestVersion::new(NodeEpoch(0), timestamp)))
     }
 
     /// Fails if a later request had `topic`. A key rotation also supersedes each one that has begun by now.
     pub fn record_request(&self, topic: Topic, start: &RequestStart) -> Result<(), OutboxError> {
-        let (position, mut topics) = (self.get_position(start)?, self.topics.lock());
+        let (timestamp, mut topics) = (self.get_timestamp(start)?, self.topics.lock());
         let replacement = match topic {
             Topic::FundingSwitch { is_enabled } => Topic::FundingSwitch { is_enabled: !is_enabled },
             topic => topic,
         };
-        if topics.get(&replacement).is_some_and(|latest| position < *latest) {
+        if topics.get(&replacement).is_some_and(|latest| timestamp < *latest) {
             return Err(OutboxError::RequestSuperseded);
         }
         let latest = topics.entry(topic).or_default();
-        *latest =
-            if topic == Topic::KeyRotation { self.take_position() } else { position.max(*latest) };
+        *latest = if topic == Topic::KeyRotation {
+            self.take_timestamp()
+        } else {
+            timestamp.max(*latest)
+        };
         Ok(())
     }
 
@@ -287,7 +291,7 @@ impl RequestOrder {
 
     /// `ids` are results of [`IdHash::add_date`].
     pub(crate) fn record_rejected_hashes(&self, ids: impl IntoIterator<Item = u64>) {
-        self.rejections.lock().record_ids(ids, self.take_position());
+        self.rejections.lock().record_ids(ids, self.take_timestamp());
     }
 
     /// Returns whether a row with this date and key has been rejected or withdrawn since `start`.
@@ -297,13 +301,13 @@ impl RequestOrder {
         trade_date: TradeDate,
         key: TradeKey,
     ) -> Result<bool, OutboxError> {
-        let (id, position) =
-            (IdHash::from_key(key).add_date(trade_date), self.get_position(start)?);
-        self.rejections.lock().has_later_id([id], position)
+        let (id, timestamp) =
+            (IdHash::from_key(key).add_date(trade_date), self.get_timestamp(start)?);
+        self.rejections.lock().has_later_id([id], timestamp)
     }
 
     /// `id` is a result of [`IdHash::add_date`].
-    pub(crate) fn may_have_rejection(&self, id: u64, after: Position) -> bool {
+    pub(crate) fn may_have_rejection(&self, id: u64, after: Timestamp) -> bool {
         self.rejections.lock().has_later_id([id], after).unwrap_or(true)
     }
 
@@ -313,16 +317,16 @@ impl RequestOrder {
         start: &RequestStart,
         ids: impl IntoIterator<Item = u64>,
     ) -> Result<(), OutboxError> {
-        let position = self.get_position(start)?;
-        self.submission_position.fetch_max(position, Ordering::Relaxed);
-        match start.has_token() && self.rejections.lock().has_later_id(ids, position)? {
+        let timestamp = self.get_timestamp(start)?;
+        self.submission_timestamp.fetch_max(timestamp, Ordering::Relaxed);
+        match start.has_token() && self.rejections.lock().has_later_id(ids, timestamp)? {
             true => Err(OutboxError::StaleOrderToken),
             false => Ok(()),
         }
     }
 
     pub fn has_later_submission(&self, start: &RequestStart) -> Result<bool, OutboxError> {
-        Ok(self.submission_position.load(Ordering::Relaxed) > self.get_position(start)?)
+        Ok(self.submission_timestamp.load(Ordering::Relaxed) > self.get_timestamp(start)?)
     }
 
     /// Call it before the group is sent, with the matches whose versions are below the group's.
@@ -350,11 +354,11 @@ impl RequestOrder {
     /// Notes that the node has just read its counterparties' trades from `first_number` on, for the first time.
     pub(crate) fn record_notices(&self, first_number: TradeNumber) {
         let first_numbers = &mut *self.notices.lock();
-        let position = self.last_position.load(Ordering::Relaxed);
-        if first_numbers.back().is_none_or(|last| last.0 < position) {
-            first_numbers.push_back((position, first_number));
+        let timestamp = self.last_timestamp.load(Ordering::Relaxed);
+        if first_numbers.back().is_none_or(|last| last.0 < timestamp) {
+            first_numbers.push_back((timestamp, first_number));
         }
-        if first_numbers.len() > MAX_NOTICE_POSITIONS {
+        if first_numbers.len() > MAX_NOTICE_TIMESTAMPS {
             // For the oldest requests, more trades then count as unread.
             first_numbers[1].1 = first_numbers[0].1;
             first_numbers.pop_front();
@@ -366,8 +370,8 @@ impl RequestOrder {
         &self,
         start: &RequestStart,
     ) -> Result<Option<TradeNumber>, OutboxError> {
-        let (position, notices) = (self.get_position(start)?, self.notices.lock());
-        let index = notices.partition_point(|it| it.0 < position);
+        let (timestamp, notices) = (self.get_timestamp(start)?, self.notices.lock());
+        let index = notices.partition_point(|it| it.0 < timestamp);
         Ok(notices.get(index).map(|(_, number)| *number))
     }
 
@@ -377,8 +381,8 @@ impl RequestOrder {
         start: &RequestStart,
         ids: impl IntoIterator<Item = (TradeDate, TradeId)>,
     ) -> Result<(), OutboxError> {
-        let position = self.get_position(start)?;
-        self.releases.lock().record_ids(ids.into_iter().map(hash_id), position);
+        let timestamp = self.get_timestamp(start)?;
+        self.releases.lock().record_ids(ids.into_iter().map(hash_id), timestamp);
         Ok(())
     }
 
@@ -388,7 +392,7 @@ impl RequestOrder {
         start: &RequestStart,
         id: (TradeDate, TradeId),
     ) -> Result<bool, OutboxError> {
-        let position = self.get_position(start)?;
-        self.releases.lock().has_later_id(std::iter::once(id).map(hash_id), position)
+        let timestamp = self.get_timestamp(start)?;
+        self.releases.lock().has_later_id(std::iter::once(id).map(hash_id), timestamp)
     }
 }

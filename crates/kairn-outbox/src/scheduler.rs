@@ -1,10 +1,10 @@
 //! Chooses the rows of the next group.
 //!
 //! Rows go in the order of their arrival, with two exceptions. A row that adds no trade, such as a match, goes
-//! first, but under overload up to a 16th of the stream is left to the others. A deferred row waits in a *lane*,
+//! first, but under overload up to a 16th of the stream is left to the others. A deferred row waits in a *retry queue*,
 //! with the later rows of its scope: one counterparty, or all.
 //!
-//! The ledger defers every new trade of a scope until a group has read the scope's last deferral. So a lane sends only
+//! The ledger defers every new trade of a scope until a group has read the scope's last deferral. So a retry queue sends only
 //! once all earlier groups have their results. It then sends one row, and more after each success.
 
 use std::{
@@ -24,10 +24,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A delay is this many times as long as the deferrals have lasted. [`Scheduler::end_retry_delays`] ends it.
 const RETRY_DELAY_FACTOR: u32 = 3;
-const LANE_GROWTH_FACTOR: usize = 8;
-/// A lane ends with this `row_limit`, however long it is. It sends one group in a round trip, and rows may arrive faster.
-const MAX_LANE_ROW_LIMIT: usize = LANE_GROWTH_FACTOR.pow(2) * MAX_GROUP_TRADES;
-/// Rows that move to a lane fill no group, so this bounds the time under the outbox's lock.
+const RETRY_QUEUE_GROWTH_FACTOR: usize = 8;
+/// A retry queue ends with this `row_limit`, however long it is. It sends one group in a round trip, and rows may arrive faster.
+const MAX_RETRY_QUEUE_ROW_LIMIT: usize = RETRY_QUEUE_GROWTH_FACTOR.pow(2) * MAX_GROUP_TRADES;
+/// Rows that move to a retry queue fill no group, so this bounds the time under the outbox's lock.
 const MAX_VISITS_PER_GROUP: usize = 16 * MAX_GROUP_TRADES;
 
 /// While groups are full, the other rows have this fraction of every second one, ahead of the priority rows.
@@ -36,10 +36,10 @@ const RESERVE_DIVISOR: usize = 8;
 /// A counterparty, or `None` for all.
 type Scope = Option<MemberId>;
 
-struct Lane {
+struct RetryQueue {
     rows: BTreeSet<RowHandle>,
     deferral: Deferral,
-    /// The lane sends nothing until every group before this sequence has its result.
+    /// The retry queue sends nothing until every group before this sequence has its result.
     end_sequence: u64,
     /// When the present series of deferrals began.
     start_time: Instant,
@@ -49,7 +49,7 @@ struct Lane {
     /// Whether an attempt is in flight, and none of its rows has been deferred for this scope.
     is_attempting: bool,
     /// Whether a quota may have been freed since the last attempt was signed.
-    has_new_room: bool,
+    has_new_capacity: bool,
 }
 
 /// The rows of one group.
@@ -105,7 +105,7 @@ pub(crate) struct Scheduler {
     /// How many of the first `priority_rows` go first even then.
     strict_priority_count: usize,
     new_rows: VecDeque<RowHandle>,
-    lanes: BTreeMap<Scope, Lane>,
+    retry_queues: BTreeMap<Scope, RetryQueue>,
     /// Since when a row has been ready.
     ready_time: Option<Instant>,
     /// Whether the last group left a row that was ready.
@@ -144,7 +144,7 @@ impl Scheduler {
         now: Instant,
     ) {
         let scope = (deferral == Deferral::PairQuota).then_some(counterparty);
-        let lane = self.lanes.entry(scope).or_insert_with(|| Lane {
+        let retry_queue = self.retry_queues.entry(scope).or_insert_with(|| RetryQueue {
             rows: BTreeSet::new(),
             deferral,
             end_sequence,
@@ -152,59 +152,76 @@ impl Scheduler {
             retry_time: now,
             row_limit: 1,
             is_attempting: false,
-            has_new_room: false,
+            has_new_capacity: false,
         });
-        let factor = if lane.has_new_room { 0 } else { RETRY_DELAY_FACTOR };
-        let delay = ((now - lane.start_time) * factor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        (lane.deferral, lane.end_sequence, lane.retry_time) = (deferral, end_sequence, now + delay);
-        (lane.row_limit, lane.is_attempting) = (1, false);
-        // The counterparty's lane may have older rows.
-        let scope = Some(counterparty).filter(|it| self.lanes.contains_key(&Some(*it)));
-        self.lanes.get_mut(&scope).expect("one of the two lanes exists").rows.insert(handle);
+        let factor = if retry_queue.has_new_capacity { 0 } else { RETRY_DELAY_FACTOR };
+        let delay =
+            ((now - retry_queue.start_time) * factor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        (retry_queue.deferral, retry_queue.end_sequence, retry_queue.retry_time) =
+            (deferral, end_sequence, now + delay);
+        (retry_queue.row_limit, retry_queue.is_attempting) = (1, false);
+        // The counterparty's retry queue may have older rows.
+        let scope = Some(counterparty).filter(|it| self.retry_queues.contains_key(&Some(*it)));
+        self.retry_queues
+            .get_mut(&scope)
+            .expect("one of the two retry queues exists")
+            .rows
+            .insert(handle);
     }
 
-    /// Lets each lane send without its delay, because a quota may have been freed.
+    /// Lets each retry queue send without its delay, because a quota may have been freed.
     pub fn end_retry_delays(&mut self, now: Instant) {
-        for lane in self.lanes.values_mut() {
-            (lane.retry_time, lane.has_new_room) = (lane.retry_time.min(now), true);
+        for retry_queue in self.retry_queues.values_mut() {
+            (retry_queue.retry_time, retry_queue.has_new_capacity) =
+                (retry_queue.retry_time.min(now), true);
         }
     }
 
-    /// Notes that each group before `unread_sequence` has its result. A lane that keeps up ends.
+    /// Notes that each group before `unread_sequence` has its result. A retry queue that keeps up ends.
     pub fn finish_attempts(&mut self, unread_sequence: u64, table: &RowTable, now: Instant) {
-        let has_ended = |_: &Scope, lane: &mut Lane| {
-            if !lane.is_attempting || lane.end_sequence > unread_sequence {
+        let has_ended = |_: &Scope, retry_queue: &mut RetryQueue| {
+            if !retry_queue.is_attempting || retry_queue.end_sequence > unread_sequence {
                 return false;
             }
-            (lane.is_attempting, lane.start_time) = (false, now);
-            lane.row_limit *= LANE_GROWTH_FACTOR;
-            lane.rows.len() <= lane.row_limit.min(MAX_GROUP_TRADES)
-                || lane.row_limit >= MAX_LANE_ROW_LIMIT
+            (retry_queue.is_attempting, retry_queue.start_time) = (false, now);
+            retry_queue.row_limit *= RETRY_QUEUE_GROWTH_FACTOR;
+            retry_queue.rows.len() <= retry_queue.row_limit.min(MAX_GROUP_TRADES)
+                || retry_queue.row_limit >= MAX_RETRY_QUEUE_ROW_LIMIT
         };
-        let ended = self.lanes.extract_if(.., has_ended).flat_map(|(_, lane)| lane.rows);
+        let ended = self
+            .retry_queues
+            .extract_if(.., has_ended)
+            .flat_map(|(_, retry_queue)| retry_queue.rows);
         for handle in BTreeSet::from_iter(ended).into_iter().rev() {
-            if !self.move_to_lane(handle, table) {
+            if !self.move_to_retry_queue(handle, table) {
                 self.push_older_row(handle, now);
             }
         }
     }
 
-    /// Returns whether the row waits in its counterparty's lane now.
-    fn move_to_lane(&mut self, handle: RowHandle, table: &RowTable) -> bool {
-        let row = table.get_row(handle).filter(|_| !self.lanes.is_empty());
-        let lane = row.and_then(|it| self.lanes.get_mut(&Some(it.row.trade.terms.counterparty)));
-        lane.map(|lane| lane.rows.insert(handle)).is_some()
+    /// Returns whether the row waits in its counterparty's retry queue now.
+    fn move_to_retry_queue(&mut self, handle: RowHandle, table: &RowTable) -> bool {
+        let row = table.get_row(handle).filter(|_| !self.retry_queues.is_empty());
+        let retry_queue =
+            row.and_then(|it| self.retry_queues.get_mut(&Some(it.row.trade.terms.counterparty)));
+        retry_queue.map(|retry_queue| retry_queue.rows.insert(handle)).is_some()
     }
 
-    /// Returns why rows wait in a lane, if any do.
+    /// Returns why rows wait in a retry queue, if any do.
     pub fn get_deferral(&self) -> Option<Deferral> {
-        self.lanes.values().next().map(|lane| lane.deferral)
+        self.retry_queues.values().next().map(|retry_queue| retry_queue.deferral)
     }
 
-    /// Returns the lanes that wait only for their `retry_time`. The lane of all counterparties stops the others.
-    fn iter_idle_lanes(&self, unread_sequence: u64) -> impl Iterator<Item = (&Scope, &Lane)> {
-        let lane_count = if self.lanes.contains_key(&None) { 1 } else { usize::MAX };
-        self.lanes.iter().take(lane_count).filter(move |(_, it)| it.end_sequence <= unread_sequence)
+    /// Returns the retry queues that wait only for their `retry_time`. The retry queue of all counterparties stops the others.
+    fn iter_idle_retry_queues(
+        &self,
+        unread_sequence: u64,
+    ) -> impl Iterator<Item = (&Scope, &RetryQueue)> {
+        let retry_queue_count = if self.retry_queues.contains_key(&None) { 1 } else { usize::MAX };
+        self.retry_queues
+            .iter()
+            .take(retry_queue_count)
+            .filter(move |(_, it)| it.end_sequence <= unread_sequence)
     }
 
     /// Returns from when a group could have a row, and whether it would have `size_limit` rows or leave some.
@@ -213,10 +230,12 @@ impl Scheduler {
         unread_sequence: u64,
         size_limit: usize,
     ) -> Option<(Instant, bool)> {
-        let new_count = if self.lanes.contains_key(&None) { 0 } else { self.new_rows.len() };
+        let new_count = if self.retry_queues.contains_key(&None) { 0 } else { self.new_rows.len() };
         let row_count = self.priority_rows.len() + new_count;
-        let lane_times = self.iter_idle_lanes(unread_sequence).map(|(_, lane)| lane.retry_time);
-        let time = lane_times.chain(self.ready_time.filter(|_| row_count > 0)).min()?;
+        let retry_queue_times = self
+            .iter_idle_retry_queues(unread_sequence)
+            .map(|(_, retry_queue)| retry_queue.retry_time);
+        let time = retry_queue_times.chain(self.ready_time.filter(|_| row_count > 0)).min()?;
         Some((time, row_count >= size_limit || (self.has_remainder && row_count > 0)))
     }
 
@@ -253,14 +272,16 @@ impl Scheduler {
         unread_sequences: &std::ops::Range<u64>,
         now: Instant,
     ) {
-        let due = self.iter_idle_lanes(unread_sequences.start).filter(|it| it.1.retry_time <= now);
+        let due =
+            self.iter_idle_retry_queues(unread_sequences.start).filter(|it| it.1.retry_time <= now);
         for scope in Vec::from_iter(due.map(|(scope, _)| *scope)) {
-            self.select_lane_rows(scope, selection, table, unread_sequences.end);
+            self.select_retry_queue_rows(scope, selection, table, unread_sequences.end);
         }
-        let visit_count = if self.lanes.contains_key(&None) { 0 } else { MAX_VISITS_PER_GROUP };
+        let visit_count =
+            if self.retry_queues.contains_key(&None) { 0 } else { MAX_VISITS_PER_GROUP };
         for _ in 0..visit_count {
             let Some(&handle) = self.new_rows.front() else { break };
-            if !self.move_to_lane(handle, table) && !selection.add_row(handle, table) {
+            if !self.move_to_retry_queue(handle, table) && !selection.add_row(handle, table) {
                 break;
             }
             self.new_rows.pop_front();
@@ -273,27 +294,27 @@ impl Scheduler {
         }
     }
 
-    fn select_lane_rows(
+    fn select_retry_queue_rows(
         &mut self,
         scope: Scope,
         selection: &mut Selection,
         table: &mut RowTable,
         sequence: u64,
     ) {
-        let mut lane = self.lanes.remove(&scope).expect("the lane is due");
+        let mut retry_queue = self.retry_queues.remove(&scope).expect("the retry queue is due");
         let first_count = selection.rows.len();
-        while selection.rows.len() - first_count < lane.row_limit
-            && let Some(&handle) = lane.rows.first()
-            && (self.move_to_lane(handle, table) || selection.add_row(handle, table))
+        while selection.rows.len() - first_count < retry_queue.row_limit
+            && let Some(&handle) = retry_queue.rows.first()
+            && (self.move_to_retry_queue(handle, table) || selection.add_row(handle, table))
         {
-            lane.rows.pop_first();
+            retry_queue.rows.pop_first();
         }
         if selection.rows.len() > first_count {
-            (lane.end_sequence, lane.is_attempting, lane.has_new_room) =
+            (retry_queue.end_sequence, retry_queue.is_attempting, retry_queue.has_new_capacity) =
                 (sequence + 1, true, false);
         }
-        if lane.is_attempting || !lane.rows.is_empty() {
-            self.lanes.insert(scope, lane);
+        if retry_queue.is_attempting || !retry_queue.rows.is_empty() {
+            self.retry_queues.insert(scope, retry_queue);
         }
     }
 }

@@ -30,9 +30,9 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
                 node.environment.file_system.get_disk_space(&node.config.data_directory)
             })
             .await?;
-        node.metrics.set_free_disk_bytes(space.available_bytes);
+        node.telemetry.metrics.set_free_disk_bytes(space.available_bytes);
         let is_disk_low = space.available_bytes < node.config.tuning.min_free_disk_bytes;
-        if node.is_disk_low.swap(is_disk_low, Ordering::Relaxed) != is_disk_low {
+        if node.health.is_disk_low.swap(is_disk_low, Ordering::Relaxed) != is_disk_low {
             tracing::warn!(
                 space.available_bytes,
                 is_disk_low,
@@ -74,8 +74,8 @@ pub(crate) async fn share_verifications(node: Arc<Node>) -> Result<(), ReplicaEr
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
         while calls.try_join_next().is_some() {}
-        node.timelines.close_verifications();
-        let unshared = node.timelines.take_unshared();
+        node.telemetry.timelines.close_verifications();
+        let unshared = node.telemetry.timelines.take_unshared();
         for id in node.peers.list_peers().into_iter().filter(|_| !unshared.is_empty()) {
             let (peers, request) =
                 (node.peers.clone(), PeerRequest::ShareVerifications(unshared.clone()));

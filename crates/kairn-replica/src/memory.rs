@@ -32,7 +32,7 @@ pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
     let max_burst_bytes = (memory_limit / BURST_MEMORY_DIVISOR) as usize;
     let mut touched_count = 0;
     loop {
-        crate::watch::wait_until(&node.is_serving, |is_serving| *is_serving).await;
+        crate::watch::wait_until(&node.health.is_serving, |is_serving| *is_serving).await;
         let directory = node.get_directory();
         let position_count = (directory.member_count() * directory.asset_count()) as u64;
         let block_count =

@@ -1,39 +1,37 @@
 //! The state that a replica's tasks share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize},
-};
+mod health;
+mod progress;
+mod telemetry;
+
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use kairn_consensus::Consensus;
-use kairn_coordinator::{funding::FundingAnswers, schedule::PipelineView};
+use kairn_coordinator::schedule::PipelineView;
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
-use kairn_ledger::{
-    Admission, BusinessClock, Directory, FinalTotals, Proposal, Settlement, SettlementOptions,
-};
-use kairn_platform::{Environment, UsageHistory};
-use kairn_protocol::{
-    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, ReplicaKey, Rules,
-    SecretKey, TradeDate,
-};
+use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
+use kairn_platform::Environment;
+use kairn_protocol::{LogIndex, NetworkId, ReplicaId, SecretKey};
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::{sync::watch, time::Instant};
 
+pub(crate) use self::{
+    health::Health,
+    progress::{Progress, SettlementProgress},
+    telemetry::Telemetry,
+};
 use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
     durability::Durability,
-    gateway_usage::GatewayUsage,
     holder_records::HolderRecords,
     leader::ProposalQueue,
-    monitoring::Metrics,
     peer::{Attestations, PeerTable},
     pipeline::EarlyPreparation,
     read_pacer::ReadPacer,
     relay::Relay,
     snapshot::Snapshots,
-    timeline::{SlipTracker, Timelines},
     watch::wait_until,
 };
 
@@ -65,63 +63,13 @@ pub(crate) struct Node {
     pub proposals: ProposalQueue,
     pub broadcast: Arc<BroadcastStore>,
     pub relay: Relay,
-    pub metrics: Metrics,
-    pub timelines: Timelines,
-    pub slip: Mutex<SlipTracker>,
-    pub usage: Arc<Mutex<UsageHistory>>,
-    pub gateway_usage: GatewayUsage,
 
-    pub admission_progress: watch::Sender<AdmissionProgress>,
-    pub settlement_progress: watch::Sender<SettlementProgress>,
-    /// The last closed batch's result and signers. `settlement` stays locked for a while after it has both.
-    pub last_result: Mutex<Option<(Arc<Proposal>, Vec<ReplicaKey>)>>,
-    /// Those of the last closed batch; see [`Admission::get_late_batch`].
-    pub final_totals: watch::Sender<Option<Arc<FinalTotals>>>,
-    /// Changes only when a batch changes phase.
-    pub pipeline: watch::Sender<PipelineView>,
-    /// Those of the last batch that was open for funding.
-    pub funding_answers: Mutex<FundingAnswers>,
-    /// See [`Admission::list_signer_sets`].
-    pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
-    /// A copy of that of `Admission`, whose lock a large entry can hold for long.
-    pub business_clock: Mutex<BusinessClock>,
-    /// The index of history's newest funding calls or statements, which subscribers get without delay.
-    pub urgent_index: watch::Sender<LogIndex>,
-    /// Whether the replica is in contact with a majority and has caught up. It then answers
-    /// members, but reports itself serving only if it also has no pending repair.
-    pub is_serving: watch::Sender<bool>,
-    /// When `is_serving` last changed while batches were scheduled, which a new network's start is not.
-    pub serving_change_time: Mutex<Option<Instant>>,
-    pub is_disk_low: AtomicBool,
     /// The free memory that the heap should have, until the worker that touches it has read this.
     pub burst_bytes: AtomicUsize,
+    pub telemetry: Telemetry,
+    pub progress: Progress,
+    pub health: Health,
     pub faults: watch::Sender<Faults>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct AdmissionProgress {
-    pub index: LogIndex,
-    pub accepted_trade_count: u64,
-    pub collecting_trade_count: u64,
-    pub unsettled_trade_count: u64,
-    pub unmatched_trade_count: u64,
-    pub max_batches_in_flight: u64,
-    pub pipeline: PipelineState,
-    /// The digest of the result of `pipeline.last_settled`.
-    pub settled_digest: Digest,
-    pub history_epoch: HistoryEpochId,
-    /// `None` before rules 5, which lack `ReportDate`.
-    pub ledger_date: Option<TradeDate>,
-    /// The active rules, once the state is loaded.
-    pub rules: Option<Rules>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct SettlementProgress {
-    pub index: LogIndex,
-    pub settled_trade_count: u64,
-    /// See [`Settlement::find_awaited_date`].
-    pub awaited_date: Option<TradeDate>,
 }
 
 impl Node {
@@ -140,7 +88,7 @@ impl Node {
 
     /// Applies `change` to the pipeline view, and wakes its watchers if that altered it.
     pub fn update_pipeline(&self, change: impl FnOnce(&mut PipelineView)) {
-        self.pipeline.send_if_modified(|view| {
+        self.progress.pipeline.send_if_modified(|view| {
             let previous = *view;
             change(view);
             *view != previous
@@ -150,22 +98,22 @@ impl Node {
     /// Returns the previous value.
     pub fn set_serving(&self, is_serving: bool) -> bool {
         self.consensus.update_report(|report| report.is_serving = is_serving);
-        let was_serving = *self.is_serving.borrow();
+        let was_serving = *self.health.is_serving.borrow();
         if was_serving != is_serving {
-            let is_scheduled = self.pipeline.borrow().pipeline.next_close_ms.is_some();
-            *self.serving_change_time.lock() = is_scheduled.then(Instant::now);
+            let is_scheduled = self.progress.pipeline.borrow().pipeline.next_close_ms.is_some();
+            *self.health.serving_change_time.lock() = is_scheduled.then(Instant::now);
             self.peers.set_directory_current(is_serving);
-            self.is_serving.send_replace(is_serving);
+            self.health.is_serving.send_replace(is_serving);
         }
         was_serving
     }
 
     pub async fn wait_for_admission(&self, index: LogIndex) {
-        wait_until(&self.admission_progress, |progress| progress.index >= index).await;
+        wait_until(&self.progress.admission, |progress| progress.index >= index).await;
     }
 
     pub async fn wait_for_settlement(&self, index: LogIndex) {
-        wait_until(&self.settlement_progress, |progress| progress.index >= index).await;
+        wait_until(&self.progress.settlement, |progress| progress.index >= index).await;
     }
 
     /// Returns the version of the newest settlement rules that this replica implements.

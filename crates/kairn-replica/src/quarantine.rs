@@ -81,7 +81,8 @@ impl Quarantine {
         else {
             return Ok(());
         };
-        while !*node.is_serving.borrow() || node.history.get_inventory().count_missing_batches() > 0
+        while !*node.health.is_serving.borrow()
+            || node.history.get_inventory().count_missing_batches() > 0
         {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }

@@ -43,7 +43,7 @@ pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError>
 }
 
 async fn serve_once_caught_up(node: &Arc<Node>) -> Result<(), ReplicaError> {
-    wait_until(&node.admission_progress, |it| !is_epoch_pending(node, it.history_epoch)).await;
+    wait_until(&node.progress.admission, |it| !is_epoch_pending(node, it.history_epoch)).await;
     // The second pass covers what was committed during the first.
     for _ in 0..2 {
         let read_index = loop {
@@ -88,7 +88,7 @@ async fn serve_once_caught_up(node: &Arc<Node>) -> Result<(), ReplicaError> {
 async fn refuse_while_lagging(node: &Node) {
     loop {
         tokio::time::sleep(LAG_CHECK_INTERVAL).await;
-        let was_serving = *node.is_serving.borrow();
+        let was_serving = *node.health.is_serving.borrow();
         let divisor = if was_serving { 1 } else { 4 };
         let majority = node.consensus.get_majority_indexes();
         let result = tokio::try_join!(

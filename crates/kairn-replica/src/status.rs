@@ -7,8 +7,8 @@ use crate::{durability, node::Node};
 
 pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
     let status = node.consensus.watch_status().borrow().clone();
-    let admission = *node.admission_progress.borrow();
-    let is_caught_up = *node.is_serving.borrow();
+    let admission = *node.progress.admission.borrow();
+    let is_caught_up = *node.health.is_serving.borrow();
     let (cpu_time_ms, peak_rss_bytes) = node.environment.measure_resource_usage();
     let mut voters = &status.voters | &status.committed_voters;
     if status.is_rejoined {
@@ -33,7 +33,7 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
         settled_digest: admission.settled_digest,
         max_batches_in_flight: admission.max_batches_in_flight,
         accepted_trade_count: admission.accepted_trade_count,
-        settled_trade_count: node.settlement_progress.borrow().settled_trade_count,
+        settled_trade_count: node.progress.settlement.borrow().settled_trade_count,
         cpu_time_ms,
         peak_rss_bytes,
         version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -221,9 +221,9 @@ impl PendingCommands {
         sendable.sort_by_key(|pending| pending.is_trade_group);
         let mut byte_count = 0;
         let request = sendable.iter().map(|pending| pending.command.clone()).take_while(|it| {
-            let has_room = byte_count < REQUEST_BYTES;
+            let has_capacity = byte_count < REQUEST_BYTES;
             byte_count += it.signed.payload.len();
-            has_room
+            has_capacity
         });
         let request: Vec<_> = request.collect();
         for command in &request {

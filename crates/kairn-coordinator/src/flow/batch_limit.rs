@@ -50,7 +50,7 @@ pub fn fit_batch_to_backlog(limit: u64, earlier_count: u64, max_unsettled_count:
 /// Returns how many of `limit` trades the collecting batch may hold at the Unix time `time_ms`.
 ///
 /// The allowance grows until the close, so a flood cannot take the room of members that trade later.
-pub fn compute_batch_allowance(limit: u64, view: &PipelineView, time_ms: u64) -> u64 {
+pub fn compute_pacing_budget(limit: u64, view: &PipelineView, time_ms: u64) -> u64 {
     let remaining_ms = view.pipeline.next_close_ms.unwrap_or(0).saturating_sub(time_ms);
     // A leader's clock may be slightly behind. A close that is further ahead is outside the schedule.
     if remaining_ms / 2 >= view.batch_interval_ms {
@@ -69,10 +69,10 @@ mod tests {
     #[test]
     fn allowance_grows_evenly_from_a_small_burst_to_the_limit() {
         let mut view = PipelineView { batch_interval_ms: 10_000, ..PipelineView::default() };
-        assert_eq!(compute_batch_allowance(800, &view, 0), 800);
+        assert_eq!(compute_pacing_budget(800, &view, 0), 800);
         view.pipeline.next_close_ms = Some(50_000);
         let allowances = [0, 39_990, 40_000, 45_000, 50_000, 90_000]
-            .map(|time_ms| compute_batch_allowance(800, &view, time_ms));
+            .map(|time_ms| compute_pacing_budget(800, &view, time_ms));
         assert_eq!(allowances, [800, 13, 13, 407, 800, 800]);
     }
 

@@ -7,20 +7,20 @@ use kairn_protocol::{GatewayId, Principal, limits::SEQUENCE_WINDOW};
 /// The most shares of one signer.
 pub const MAX_SHARES: u64 = 1_024;
 const MAX_BYTES: u64 = 256 << 20;
-const MAX_LANE_BYTES: u64 = 16 << 20;
-const MAX_LANE_ITEMS: usize = 2 * SEQUENCE_WINDOW;
+const MAX_FLOW_BYTES: u64 = 16 << 20;
+const MAX_FLOW_ITEMS: usize = 2 * SEQUENCE_WINDOW;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
 /// so its items must use neither the share nor the capacity of those that arrive by another path.
-pub type LaneId = (Principal, Option<GatewayId>);
+pub type FlowId = (Principal, Option<GatewayId>);
 
-/// Each lane's items leave in order. A lane's virtual time counts the bytes that it was served for each share, and
+/// Each flow's items leave in order. A flow's virtual time counts the bytes that it was served for each share, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
 #[derive(Debug)]
 pub struct FairQueue<T> {
-    lanes: BTreeMap<LaneId, Lane<T>>,
-    /// The virtual time at which the first item of each lane ends.
-    ends: BTreeSet<(u64, LaneId)>,
+    flows: BTreeMap<FlowId, Flow<T>>,
+    /// The virtual time at which the first item of each flow ends.
+    ends: BTreeSet<(u64, FlowId)>,
     /// The latest start of an item that has left.
     virtual_time: u64,
     byte_count: u64,
@@ -29,14 +29,14 @@ pub struct FairQueue<T> {
 }
 
 #[derive(Debug)]
-struct Lane<T> {
+struct Flow<T> {
     items: VecDeque<(T, u64)>,
     byte_count: u64,
     virtual_time: u64,
     share_count: u64,
 }
 
-impl<T> Lane<T> {
+impl<T> Flow<T> {
     /// Returns the virtual time at which the first item ends.
     fn find_end_time(&self) -> Option<u64> {
         let (_, byte_count) = self.items.front()?;
@@ -46,8 +46,8 @@ impl<T> Lane<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lanes, ends, share_counts) = Default::default();
-        Self { lanes, ends, virtual_time: 0, byte_count: 0, share_counts }
+        let (flows, ends, share_counts) = Default::default();
+        Self { flows, ends, virtual_time: 0, byte_count: 0, share_counts }
     }
 }
 
@@ -56,11 +56,11 @@ impl<T> FairQueue<T> {
     /// item of a member with one share can wait for a minute.
     pub fn set_shares(&mut self, share_counts: Vec<u64>) {
         self.share_counts = share_counts;
-        for (_, lane_id) in std::mem::take(&mut self.ends) {
-            let share_count = self.count_shares(lane_id.0);
-            let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
-            lane.share_count = share_count;
-            self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
+        for (_, flow_id) in std::mem::take(&mut self.ends) {
+            let share_count = self.count_shares(flow_id.0);
+            let flow = self.flows.get_mut(&flow_id).expect("ends lists only existing flows");
+            flow.share_count = share_count;
+            self.ends.extend(flow.find_end_time().map(|time| (time, flow_id)));
         }
     }
 
@@ -73,63 +73,63 @@ impl<T> FairQueue<T> {
         self.byte_count
     }
 
-    pub fn count_waiting_lanes(&self) -> usize {
+    pub fn count_waiting_flows(&self) -> usize {
         self.ends.len()
     }
 
-    pub fn iter_items(&self, lane_id: LaneId) -> impl DoubleEndedIterator<Item = &T> {
-        self.lanes.get(&lane_id).into_iter().flat_map(|lane| &lane.items).map(|(item, _)| item)
+    pub fn iter_items(&self, flow_id: FlowId) -> impl DoubleEndedIterator<Item = &T> {
+        self.flows.get(&flow_id).into_iter().flat_map(|flow| &flow.items).map(|(item, _)| item)
     }
 
-    /// Past a bound, the newest items of the longest lane are dropped.
-    pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
-        let share_count = self.count_shares(lane_id.0);
-        let create_lane =
-            || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0, share_count };
-        let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
-        if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
+    /// Past a bound, the newest items of the longest flow are dropped.
+    pub fn push(&mut self, flow_id: FlowId, item: T, byte_count: u64) {
+        let share_count = self.count_shares(flow_id.0);
+        let create_flow =
+            || Flow { items: VecDeque::new(), byte_count: 0, virtual_time: 0, share_count };
+        let flow = self.flows.entry(flow_id).or_insert_with(create_flow);
+        if flow.byte_count >= MAX_FLOW_BYTES || flow.items.len() >= MAX_FLOW_ITEMS {
             return;
         }
-        lane.items.push_back((item, byte_count));
-        lane.byte_count += byte_count;
-        if lane.items.len() == 1 {
-            lane.virtual_time = lane.virtual_time.max(self.virtual_time);
-            lane.share_count = share_count;
-            self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
+        flow.items.push_back((item, byte_count));
+        flow.byte_count += byte_count;
+        if flow.items.len() == 1 {
+            flow.virtual_time = flow.virtual_time.max(self.virtual_time);
+            flow.share_count = share_count;
+            self.ends.extend(flow.find_end_time().map(|time| (time, flow_id)));
         }
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
-            self.shorten_longest_lane();
+            self.shorten_longest_flow();
         }
     }
 
     pub fn has_items(&self, signer: Principal) -> bool {
-        let lanes = self.lanes.range((signer, None)..);
-        lanes.take_while(|(id, _)| id.0 == signer).any(|(_, lane)| !lane.items.is_empty())
+        let flows = self.flows.range((signer, None)..);
+        flows.take_while(|(id, _)| id.0 == signer).any(|(_, flow)| !flow.items.is_empty())
     }
 
-    /// Removes the next item, and returns it with its lane and its bytes.
-    pub fn pop_item(&mut self) -> Option<(LaneId, T, u64)> {
-        let (end_time, lane_id) = self.ends.pop_first()?;
-        let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
-        let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
-        self.virtual_time = self.virtual_time.max(lane.virtual_time);
+    /// Removes the next item, and returns it with its flow and its bytes.
+    pub fn pop_item(&mut self) -> Option<(FlowId, T, u64)> {
+        let (end_time, flow_id) = self.ends.pop_first()?;
+        let flow = self.flows.get_mut(&flow_id).expect("ends lists only existing flows");
+        let (item, byte_count) = flow.items.pop_front().expect("a waiting flow has items");
+        self.virtual_time = self.virtual_time.max(flow.virtual_time);
         // After a rise of its shares, an item can end before those that have left.
-        lane.virtual_time = end_time.max(self.virtual_time);
-        lane.byte_count -= byte_count;
-        self.ends.extend(lane.find_end_time().map(|time| (time, lane_id)));
+        flow.virtual_time = end_time.max(self.virtual_time);
+        flow.byte_count -= byte_count;
+        self.ends.extend(flow.find_end_time().map(|time| (time, flow_id)));
         self.byte_count -= byte_count;
-        Some((lane_id, item, byte_count))
+        Some((flow_id, item, byte_count))
     }
 
-    fn shorten_longest_lane(&mut self) {
-        let longest = self.lanes.iter_mut().max_by_key(|(_, lane)| lane.byte_count);
-        let (lane_id, lane) = longest.expect("a full queue has a lane");
-        if lane.items.len() == 1 {
-            lane.find_end_time().map(|time| self.ends.remove(&(time, *lane_id)));
+    fn shorten_longest_flow(&mut self) {
+        let longest = self.flows.iter_mut().max_by_key(|(_, flow)| flow.byte_count);
+        let (flow_id, flow) = longest.expect("a full queue has a flow");
+        if flow.items.len() == 1 {
+            flow.find_end_time().map(|time| self.ends.remove(&(time, *flow_id)));
         }
-        let (_, byte_count) = lane.items.pop_back().expect("the longest lane has items");
-        lane.byte_count -= byte_count;
+        let (_, byte_count) = flow.items.pop_back().expect("the longest flow has items");
+        flow.byte_count -= byte_count;
         self.byte_count -= byte_count;
     }
 }
@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn small_item_passes_hundreds_of_backlogged_lanes() {
+    fn small_item_passes_hundreds_of_backlogged_flows() {
         let mut queue = FairQueue::default();
         (0..300).for_each(|member| push_items(&mut queue, member, 5, 100_000));
         for _ in 0..20 {
@@ -180,9 +180,9 @@ mod tests {
         }
     }
 
-    /// The groups of a stream that is striped over several gateways enter their lanes one at a time.
+    /// The groups of a stream that is striped over several gateways enter their flows one at a time.
     #[test]
-    fn stream_gets_its_shares_also_with_one_item_in_one_of_its_lanes_at_a_time() {
+    fn stream_gets_its_shares_also_with_one_item_in_one_of_its_flows_at_a_time() {
         for gateway_count in [1, 8] {
             let (mut queue, mut counts) = (FairQueue::default(), [0; 2]);
             queue.set_shares(vec![1, 50]);
@@ -199,7 +199,7 @@ mod tests {
                     push_group(&mut queue, counts[1]);
                 }
             }
-            // Each lane can use the signer's shares.
+            // Each flow can use the signer's shares.
             let expected_counts = 95 / gateway_count..=105;
             assert!(expected_counts.contains(&counts[0]), "{gateway_count} gateways: {counts:?}");
         }
@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn full_queue_drops_only_from_the_longest_lanes() {
+    fn full_queue_drops_only_from_the_longest_flows() {
         let mut queue = FairQueue::default();
         (0..40).for_each(|member| push_items(&mut queue, member, 100, 512 << 10));
         push_items(&mut queue, 40, 3, 512 << 10);

@@ -14,13 +14,13 @@ mod windows;
 
 pub use self::{
     batch_limit::{
-        compute_batch_allowance, compute_batch_limit, fit_batch_to_backlog, fit_batch_to_memory,
+        compute_batch_limit, compute_pacing_budget, fit_batch_to_backlog, fit_batch_to_memory,
         fit_unsettled_to_memory,
     },
     expected_matches::ExpectedMatches,
-    fair_queue::{FairQueue, LaneId},
-    ordered_queue::{OrderedQueue, StreamItem},
+    fair_queue::{FairQueue, FlowId},
+    ordered_queue::OrderedQueue,
     progress::{NetworkProgress, ProgressReport, StageIndexes},
-    tiered_queue::TieredQueue,
+    tiered_queue::{StreamItem, TieredQueue},
     windows::{Credit, EntryBytes, Windows},
 };

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kairn_protocol::{GatewayId, MemberId, Principal, limits::SEQUENCE_WINDOW};
 
-use super::{LaneId, TieredQueue};
+use super::{FlowId, TieredQueue, tiered_queue::StreamItem};
 
 /// Past either bound, an early item is queued as if it were in order.
 const MAX_EARLY_BYTES: u64 = 128 << 20;
@@ -15,13 +15,7 @@ const MAX_EARLY_ITEMS_PER_MEMBER: usize = 4 * SEQUENCE_WINDOW;
 /// After this time without its predecessor, an item is proposed. The refusal names the missing sequence.
 const EARLY_TIMEOUT_MS: u64 = 1_000;
 
-pub trait StreamItem: PartialEq {
-    /// Returns `None` if the item need not follow the sequence before its own.
-    fn get_sequence(&self) -> Option<u64>;
-    fn count_rows(&self) -> u64;
-}
-
-/// An item enters its lane once its predecessor has left the queue, or is ahead of it in that lane.
+/// An item enters its flow once its predecessor has left the queue, or is ahead of it in that flow.
 ///
 /// A forged item can move a stream's cursor too far. That stream's items then keep their order of arrival.
 #[derive(Debug)]
@@ -52,23 +46,23 @@ impl<T> Default for OrderedQueue<T> {
 }
 
 impl<T: StreamItem> OrderedQueue<T> {
-    /// Ignores an item that its lane has already. The longer the queue, the more retries arrive, and every
+    /// Ignores an item that its flow has already. The longer the queue, the more retries arrive, and every
     /// replica would verify each. `now_ms` is a monotonic time.
-    pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64, now_ms: u64) {
-        if self.fair_queue.iter_items(lane_id).any(|queued| *queued == item) {
+    pub fn push(&mut self, flow_id: FlowId, item: T, byte_count: u64, now_ms: u64) {
+        if self.fair_queue.iter_items(flow_id).any(|queued| *queued == item) {
             return;
         }
-        let ((Principal::Member(member), gateway), Some(sequence)) = (lane_id, item.get_sequence())
+        let ((Principal::Member(member), gateway), Some(sequence)) = (flow_id, item.get_sequence())
         else {
-            return self.fair_queue.push(lane_id, item, byte_count);
+            return self.fair_queue.push(flow_id, item, byte_count);
         };
         let key = (member, sequence, gateway);
         let earlier_copy = self.early_items.get(&key);
         if earlier_copy.is_some_and(|early| early.item == item) {
             return;
         }
-        if earlier_copy.is_some() || self.is_in_order(key) || !self.has_room(member) {
-            self.fair_queue.push(lane_id, item, byte_count);
+        if earlier_copy.is_some() || self.is_in_order(key) || !self.has_capacity(member) {
+            self.fair_queue.push(flow_id, item, byte_count);
             self.release_items(member);
         } else {
             self.early_bytes += byte_count;
@@ -124,7 +118,7 @@ impl<T: StreamItem> OrderedQueue<T> {
         *self = Self { cursors: applied_sequences.clone(), applied_sequences, ..Self::default() };
     }
 
-    /// Queues the items that have waited too long for a predecessor that is in no lane.
+    /// Queues the items that have waited too long for a predecessor that is in no flow.
     pub fn release_expired_items(&mut self, now_ms: u64) {
         let expired = self.early_items.iter().filter(|((member, ..), early)| {
             now_ms >= early.arrival_ms + EARLY_TIMEOUT_MS
@@ -142,11 +136,11 @@ impl<T: StreamItem> OrderedQueue<T> {
 
     fn is_in_order(&self, (member, sequence, gateway): EarlyKey) -> bool {
         let cursor = self.cursors.get(member.to_index()).copied().unwrap_or(0);
-        let mut lane = self.fair_queue.iter_items((Principal::Member(member), gateway)).rev();
-        cursor == 0 || sequence <= cursor || lane.any(|it| it.get_sequence() == Some(sequence - 1))
+        let mut flow = self.fair_queue.iter_items((Principal::Member(member), gateway)).rev();
+        cursor == 0 || sequence <= cursor || flow.any(|it| it.get_sequence() == Some(sequence - 1))
     }
 
-    fn has_room(&self, member: MemberId) -> bool {
+    fn has_capacity(&self, member: MemberId) -> bool {
         self.early_bytes < MAX_EARLY_BYTES
             && self.iter_early_keys((member, 0, None)).count() < MAX_EARLY_ITEMS_PER_MEMBER
     }
@@ -201,8 +195,8 @@ mod tests {
     }
 
     fn push_items(queue: &mut OrderedQueue<u64>, gateway: u64, sequences: &[u64]) {
-        let lane_id = (Principal::Member(MEMBER), Some(GatewayId(gateway as _)));
-        sequences.iter().for_each(|sequence| queue.push(lane_id, *sequence, 100, 0));
+        let flow_id = (Principal::Member(MEMBER), Some(GatewayId(gateway as _)));
+        sequences.iter().for_each(|sequence| queue.push(flow_id, *sequence, 100, 0));
     }
 
     fn take_items(queue: &mut OrderedQueue<u64>, target_bytes: u64) -> Vec<u64> {

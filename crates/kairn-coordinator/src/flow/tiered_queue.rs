@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kairn_protocol::Principal;
 
-use super::{FairQueue, LaneId, StreamItem};
+use super::{FairQueue, FlowId};
 
 /// A signer earns this percentage of the rows that the mean heavy signer is served. The excess over the max-min
 /// fair share is room for bursts.
@@ -58,15 +58,15 @@ impl<T: StreamItem> TieredQueue<T> {
         self.light.count_bytes() + self.heavy.count_bytes()
     }
 
-    pub fn iter_items(&self, lane_id: LaneId) -> impl DoubleEndedIterator<Item = &T> {
-        self.light.iter_items(lane_id).chain(self.heavy.iter_items(lane_id))
+    pub fn iter_items(&self, flow_id: FlowId) -> impl DoubleEndedIterator<Item = &T> {
+        self.light.iter_items(flow_id).chain(self.heavy.iter_items(flow_id))
     }
 
     pub fn has_items(&self, signer: Principal) -> bool {
         self.light.has_items(signer) || self.heavy.has_items(signer)
     }
 
-    pub fn push(&mut self, lane_id @ (signer, _): LaneId, item: T, byte_count: u64) {
+    pub fn push(&mut self, flow_id @ (signer, _): FlowId, item: T, byte_count: u64) {
         let (account, max_rows) = (self.accounts.entry(signer).or_default(), self.max_saved_rows);
         if account.idle_count.replace(self.idle.0) != Some(self.idle.0) {
             let initial_rows = account.sent_rows.clamp(max_rows / INITIAL_DIVISOR, max_rows);
@@ -80,9 +80,9 @@ impl<T: StreamItem> TieredQueue<T> {
             && !self.heavy.has_items(signer)
         {
             account.credit = (remaining_units, self.earned_units);
-            self.light.push(lane_id, item, byte_count);
+            self.light.push(flow_id, item, byte_count);
         } else {
-            self.heavy.push(lane_id, item, byte_count);
+            self.heavy.push(flow_id, item, byte_count);
         }
     }
 
@@ -91,8 +91,8 @@ impl<T: StreamItem> TieredQueue<T> {
         self.heavy.set_shares(share_counts);
     }
 
-    /// Removes the next item, and returns it with its lane and its bytes.
-    pub fn pop_item(&mut self, is_light_only: bool) -> Option<(LaneId, T, u64)> {
+    /// Removes the next item, and returns it with its flow and its bytes.
+    pub fn pop_item(&mut self, is_light_only: bool) -> Option<(FlowId, T, u64)> {
         if is_light_only {
             return self.light.pop_item();
         }
@@ -104,18 +104,24 @@ impl<T: StreamItem> TieredQueue<T> {
         popped
     }
 
-    fn pop_heavy_item(&mut self) -> Option<(LaneId, T, u64)> {
-        let lane_count = self.heavy.count_waiting_lanes() as u64;
-        let (lane_id, item, byte_count) = self.heavy.pop_item()?;
-        let percent = if self.heavy.count_shares(lane_id.0) > 1 {
+    fn pop_heavy_item(&mut self) -> Option<(FlowId, T, u64)> {
+        let flow_count = self.heavy.count_waiting_flows() as u64;
+        let (flow_id, item, byte_count) = self.heavy.pop_item()?;
+        let percent = if self.heavy.count_shares(flow_id.0) > 1 {
             MATCHING_SHARE_PERCENT
         } else {
             SHARE_PERCENT
         };
-        self.earned_units += item.count_rows() * UNITS_PER_ROW * percent / 100 / lane_count;
-        self.accounts.entry(lane_id.0).or_default().credit = (0, self.earned_units);
-        Some((lane_id, item, byte_count))
+        self.earned_units += item.count_rows() * UNITS_PER_ROW * percent / 100 / flow_count;
+        self.accounts.entry(flow_id.0).or_default().credit = (0, self.earned_units);
+        Some((flow_id, item, byte_count))
     }
+}
+
+pub trait StreamItem: PartialEq {
+    /// Returns `None` if the item need not follow the sequence before its own.
+    fn get_sequence(&self) -> Option<u64>;
+    fn count_rows(&self) -> u64;
 }
 
 #[cfg(test)]
@@ -160,7 +166,7 @@ mod tests {
     }
 
     #[test]
-    fn lanes_of_a_signer_share_its_credit_and_no_item_passes_a_heavy_one() {
+    fn flows_of_a_signer_share_its_credit_and_no_item_passes_a_heavy_one() {
         let mut queue = create_queue();
         (0..4).for_each(|gateway| push_item(&mut queue, gateway, (1, 400)));
         push_item(&mut queue, 3, (1, 1));

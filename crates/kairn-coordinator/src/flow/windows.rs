@@ -117,7 +117,7 @@ impl StageWindow {
         proposed_bytes - self.completed_bytes
     }
 
-    fn has_room(&self, proposed_bytes: u64) -> bool {
+    fn has_capacity(&self, proposed_bytes: u64) -> bool {
         self.count_waiting_bytes(proposed_bytes) < self.get_size()
     }
 }
@@ -230,7 +230,7 @@ impl Windows {
         };
         let waiting_bytes = self.settlement.count_waiting_bytes(self.proposed.trades);
         let allows_light_trades =
-            self.admission.has_room(self.proposed.trades) && waiting_bytes < light_bytes;
+            self.admission.has_capacity(self.proposed.trades) && waiting_bytes < light_bytes;
         Credit {
             allows_light_trades,
             allows_trades: allows_light_trades
@@ -259,7 +259,7 @@ impl Windows {
     pub fn get_delay_cause(&self) -> &'static str {
         match self.pause_start_ms {
             Some(_) => "slow_replica",
-            None if self.admission.has_room(self.proposed.trades) => "settlement",
+            None if self.admission.has_capacity(self.proposed.trades) => "settlement",
             None => "admission",
         }
     }
@@ -269,7 +269,7 @@ impl Windows {
     /// A replica for which that is too little stops serving.
     fn update_pause(&mut self, lag_bytes: u64, now_ms: u64) {
         let size = self.admission.get_size();
-        let is_overloaded = !self.admission.has_room(self.proposed.trades);
+        let is_overloaded = !self.admission.has_capacity(self.proposed.trades);
         match self.pause_start_ms {
             None if is_overloaded && 2 * lag_bytes > 3 * size && now_ms >= self.next_pause_ms => {
                 self.pause_start_ms = Some(now_ms);

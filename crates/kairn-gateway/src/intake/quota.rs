@@ -1,15 +1,15 @@
-//! One lane's limits on bytes in flight and bytes per second.
+//! One flow's limits on bytes in flight and bytes per second.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The bytes that a lane may have in flight, as the time that its rate takes to send them.
+/// The bytes that a flow may have in flight, as the time that its rate takes to send them.
 const IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
 const MIN_IN_FLIGHT_BYTES: usize = 4 << 20;
-/// How far a lane may run ahead of its rate, such as after a failover.
+/// How far a flow may run ahead of its rate, such as after a failover.
 const BURST_TIME: Duration = Duration::from_secs(3);
-/// The old duplicates that a lane is expected to have in flight, beyond its last command. Each
+/// The old duplicates that a flow is expected to have in flight, beyond its last command. Each
 /// costs every replica a disk read, for which all later acknowledgements wait.
 const MAX_IN_FLIGHT_OLD_TRADES: f64 = 1024.0;
 /// The weight that the estimate of old duplicates keeps at each answer.
@@ -80,7 +80,7 @@ mod tests {
     }
 
     #[test]
-    fn old_duplicates_limit_a_lane_to_one_full_group_until_they_end() {
+    fn old_duplicates_limit_a_flow_to_one_full_group_until_they_end() {
         const GROUP_BYTES: usize = 120_000;
         let now = Instant::now();
         let mut quota = Quota::new(None, now);

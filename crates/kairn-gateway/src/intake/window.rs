@@ -67,18 +67,18 @@ pub(super) struct Window {
 
 #[derive(Default)]
 struct Class {
-    lanes: BTreeMap<Principal, Lane>,
+    flows: BTreeMap<Principal, Flow>,
     /// The signers that have unsent commands, served round-robin.
     turns: VecDeque<Principal>,
     waiting_bytes: usize,
-    /// The number of lanes that have waiters.
-    active_lane_count: usize,
+    /// The number of flows that have waiters.
+    active_flow_count: usize,
     /// The longest wait for an answer in each of the last intervals between resends; the current first.
     max_waits: [Duration; 4],
 }
 
 /// One signer's commands of one class.
-struct Lane {
+struct Flow {
     waiters: BTreeMap<WaiterKey, Waiter>,
     /// It may name commands that have been answered since.
     unsent: VecDeque<WaiterKey>,
@@ -89,19 +89,19 @@ struct Waiter {
     command: BundledCommand,
     streams: Vec<ReplySender>,
     arrived_at: Instant,
-    /// `None` while the command is in `Lane::unsent`.
+    /// `None` while the command is in `Flow::unsent`.
     sent_at: Option<Instant>,
 }
 
 impl Class {
-    fn remove_waiter(&mut self, key: &WaiterKey) -> Option<(&mut Lane, Waiter)> {
-        let lane = self.lanes.get_mut(&key.signer)?;
-        let waiter = lane.waiters.remove(key)?;
+    fn remove_waiter(&mut self, key: &WaiterKey) -> Option<(&mut Flow, Waiter)> {
+        let flow = self.flows.get_mut(&key.signer)?;
+        let waiter = flow.waiters.remove(key)?;
         let cost_bytes = get_cost_bytes(&waiter.command.command);
-        lane.quota.release(cost_bytes);
+        flow.quota.release(cost_bytes);
         self.waiting_bytes -= cost_bytes;
-        self.active_lane_count -= usize::from(lane.waiters.is_empty());
-        Some((lane, waiter))
+        self.active_flow_count -= usize::from(flow.waiters.is_empty());
+        Some((flow, waiter))
     }
 }
 
@@ -122,16 +122,16 @@ impl Window {
         let key = WaiterKey { signer: signed.signer, sequence: signed.sequence, command: id };
         let (is_trades, cost_bytes) = (signed.is_trade_group(), get_cost_bytes(signed));
         let class = &mut self.classes[usize::from(is_trades)];
-        let lane = class.lanes.entry(key.signer).or_insert_with(|| {
+        let flow = class.flows.entry(key.signer).or_insert_with(|| {
             let is_bulk_signer = matches!(
                 key.signer,
                 Principal::Operator | Principal::Officer(_) | Principal::Issuer(_)
             );
             let rate = (!is_bulk_signer).then_some(conditions.member_bytes_per_second.max(1));
             let quota = Quota::new(rate, now);
-            Lane { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota }
+            Flow { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota }
         });
-        if let Some(waiter) = lane.waiters.get_mut(&key) {
+        if let Some(waiter) = flow.waiters.get_mut(&key) {
             waiter.streams.retain(|other| !other.is_closed() && !other.same_channel(stream));
             waiter.streams.push(stream.clone());
             return Ok(());
@@ -141,17 +141,17 @@ impl Window {
             return Err(Refusal::DiskFull);
         }
         let is_below_share =
-            lane.quota.get_in_flight_bytes() * class.active_lane_count < SHARED_BYTES;
+            flow.quota.get_in_flight_bytes() * class.active_flow_count < SHARED_BYTES;
         let limit = if is_below_share { MAX_WAITING_BYTES } else { SHARED_BYTES };
-        if class.waiting_bytes >= limit || !lane.quota.try_acquire(cost_bytes, now) {
+        if class.waiting_bytes >= limit || !flow.quota.try_acquire(cost_bytes, now) {
             return Err(Refusal::Overloaded);
         }
         class.waiting_bytes += cost_bytes;
         self.unsent_bytes += cost_bytes;
-        class.active_lane_count += usize::from(lane.waiters.is_empty());
-        class.turns.extend(lane.unsent.is_empty().then_some(key.signer));
-        lane.unsent.push_back(key);
-        lane.waiters.insert(
+        class.active_flow_count += usize::from(flow.waiters.is_empty());
+        class.turns.extend(flow.unsent.is_empty().then_some(key.signer));
+        flow.unsent.push_back(key);
+        flow.waiters.insert(
             key,
             Waiter { command, streams: vec![stream.clone()], arrived_at: now, sent_at: None },
         );
@@ -166,14 +166,14 @@ impl Window {
         now: Instant,
     ) -> bool {
         let has_waiter = |class: &&mut Class| {
-            class.lanes.get(&key.signer).is_some_and(|lane| lane.waiters.contains_key(key))
+            class.flows.get(&key.signer).is_some_and(|flow| flow.waiters.contains_key(key))
         };
         let Some(class) = self.classes.iter_mut().find(has_waiter) else { return false };
-        let (lane, waiter) = class.remove_waiter(key).expect("the class has the waiter");
+        let (flow, waiter) = class.remove_waiter(key).expect("the class has the waiter");
         let (reply, cost_bytes) = (build_reply(), get_cost_bytes(&waiter.command.command));
         let summary = reply.summary;
-        lane.quota.charge(summary.repeated_trade_count as usize * REPEATED_TRADE_COST_BYTES, now);
-        lane.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
+        flow.quota.charge(summary.repeated_trade_count as usize * REPEATED_TRADE_COST_BYTES, now);
+        flow.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
         class.max_waits[0] = class.max_waits[0].max(now - waiter.arrived_at);
         if let Some(sent_at) = waiter.sent_at {
             self.pacer.record_answer(sent_at, now);
@@ -212,18 +212,18 @@ impl Window {
     pub fn take_bundle(&mut self, now: Instant) -> Vec<BundledCommand> {
         let mut commands = Vec::from_iter(self.own_command.take().map(BundledCommand::from));
         let mut byte_count = 0;
-        for Class { lanes, turns, .. } in &mut self.classes {
+        for Class { flows, turns, .. } in &mut self.classes {
             while let Some(signer) = turns.pop_front_if(|_| byte_count < BUNDLE_BYTES) {
-                let lane = lanes.get_mut(&signer).expect("a signer with a turn has a lane");
+                let flow = flows.get_mut(&signer).expect("a signer with a turn has a flow");
                 let turn_end = byte_count + TURN_BYTES;
-                while let Some(key) = lane.unsent.pop_front_if(|_| byte_count < turn_end) {
-                    if let Some(waiter) = lane.waiters.get_mut(&key) {
+                while let Some(key) = flow.unsent.pop_front_if(|_| byte_count < turn_end) {
+                    if let Some(waiter) = flow.waiters.get_mut(&key) {
                         waiter.sent_at = Some(now);
                         byte_count += get_cost_bytes(&waiter.command.command);
                         commands.push(waiter.command.clone());
                     }
                 }
-                turns.extend((!lane.unsent.is_empty()).then_some(signer));
+                turns.extend((!flow.unsent.is_empty()).then_some(signer));
             }
         }
         if byte_count > 0 {
@@ -252,16 +252,16 @@ impl Window {
             let is_selected = |sent_at: &mut Instant| {
                 selection == Resend::All || (selection == Resend::Lost && now - *sent_at >= timeout)
             };
-            for (signer, lane) in &mut class.lanes {
-                for (key, waiter) in &mut lane.waiters {
+            for (signer, flow) in &mut class.flows {
+                for (key, waiter) in &mut flow.waiters {
                     if waiter.streams.iter().all(ReplySender::is_closed) {
                         abandoned.push(*key);
                     } else if waiter.sent_at.take_if(is_selected).is_some() {
-                        class.turns.extend(lane.unsent.is_empty().then_some(*signer));
-                        lane.unsent.push_back(*key);
+                        class.turns.extend(flow.unsent.is_empty().then_some(*signer));
+                        flow.unsent.push_back(*key);
                     }
                 }
-                lane.unsent.make_contiguous().sort_unstable();
+                flow.unsent.make_contiguous().sort_unstable();
             }
             for key in abandoned {
                 class.remove_waiter(&key);

@@ -3,6 +3,7 @@
 mod calendar;
 mod commands;
 mod control;
+mod control_state;
 mod entry_index;
 mod intake;
 mod late_totals;
@@ -29,13 +30,12 @@ use kairn_protocol::{
 
 pub use self::{calendar::BusinessClock, intake::ExpectedMatches};
 use self::{
-    control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
+    control_state::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
     intake::TradeIntake,
     legacy::{Exposure, LegacyIntake, StoredAcks},
-    nodes::MemberNode,
     order::{CommandOrder, check_version},
-    signers::{Signers, StoredResult},
+    signers::{MemberNode, Signers, StoredResult},
     terms::{DateWindow, compute_accepted_dates},
 };
 use crate::{

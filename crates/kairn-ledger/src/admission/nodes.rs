@@ -1,17 +1,9 @@
 //! Each member's active node, and the rules that it implements.
 
 use kairn_protocol::{Capability, MemberId, NodeId, NodeView, Rejection, ReplicaKey, Rules};
-use serde::{Deserialize, Serialize};
 
-use super::Admission;
+use super::{Admission, signers::MemberNode};
 use crate::member_table::iter_member_ids;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct MemberNode {
-    id: Option<NodeId>,
-    is_promoted: bool,
-    reported_rules: u32,
-}
 
 impl Admission {
     /// `is_funding_enabled` comes from [`crate::Settlement::get_funding_switch`].

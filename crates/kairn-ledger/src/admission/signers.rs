@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    Capability, Command, Digest, NodeEpoch, Outcome, Principal, PublicKey, Receipt, Rejection,
-    Rules,
+    Capability, Command, Digest, NodeEpoch, NodeId, Outcome, Principal, PublicKey, Receipt,
+    Rejection, Rules,
 };
 use serde::{Deserialize, Serialize};
 
@@ -153,4 +153,11 @@ impl Signers {
     fn get_signer_mut(&mut self, principal: Principal) -> &mut Signer {
         Arc::make_mut(self.signers.entry(principal).or_default())
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MemberNode {
+    pub id: Option<NodeId>,
+    pub is_promoted: bool,
+    pub reported_rules: u32,
 }

@@ -14,12 +14,12 @@ use std::{
 
 use kairn_protocol::{
     AssetId, BatchContext, BatchId, Digest, DirectoryView, GatewayId, GatewayInfo, Genesis,
-    HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal, PublicKey, Rejection,
-    ReplicaId, Rules, Standings, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
+    HistoryEpochId, InstrumentStatus, IssuerId, MemberId, NetworkId, OfficerId, Parameters,
+    Principal, PublicKey, Rejection, ReplicaId, Rules, Standings, compute_directory_digest,
+    find_by_bic, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
-use self::{quorum::QuorumState, replicas::Replica, servicing::Servicing};
 use crate::{member_table::iter_member_ids, validate_parameters};
 
 /// A [`Genesis`] with which no network can run.
@@ -255,4 +255,33 @@ impl Directory {
     pub(crate) fn check_asset(&self, asset: AssetId) -> Result<(), Rejection> {
         self.get_issuer(asset).map(drop).ok_or(Rejection::UnknownAsset(asset))
     }
+}
+
+/// The officers' keys are with all others, in [`Directory::keys`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct QuorumState {
+    threshold: u8,
+    next_officer: OfficerId,
+    last_version: u64,
+    last_digest: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Replica {
+    address: String,
+    /// 0 until an added replica reports, which proves that it runs and holds its key.
+    reported_rules: u32,
+}
+
+impl Replica {
+    pub fn from_genesis(rules_version: u32) -> Self {
+        Self { address: String::new(), reported_rules: rules_version }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Servicing {
+    /// By asset, up to the highest one whose status was ever set. Each new trade reads it.
+    statuses: Vec<InstrumentStatus>,
+    paying_agents: BTreeMap<AssetId, MemberId>,
 }

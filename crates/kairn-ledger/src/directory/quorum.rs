@@ -7,18 +7,8 @@ use kairn_protocol::{
     QuorumView, Rejection, compute_approval_digest, decode,
     limits::{MAX_APPROVAL_VERSION_GAP, MAX_OFFICERS},
 };
-use serde::{Deserialize, Serialize};
 
-use super::Directory;
-
-/// The officers' keys are with all others, in [`Directory::keys`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct QuorumState {
-    threshold: u8,
-    next_officer: OfficerId,
-    last_version: u64,
-    last_digest: Digest,
-}
+use super::{Directory, QuorumState};
 
 impl Directory {
     pub(crate) fn has_quorum(&self) -> bool {

@@ -4,25 +4,11 @@ use kairn_protocol::{
     BatchId, Capability, MemberId, Principal, Rejection, ReplicaId, ReplicaInfo, ReplicaKey, Rules,
     limits::MAX_REPLICAS,
 };
-use serde::{Deserialize, Serialize};
 
-use super::{Directory, registration::check_capacity};
+use super::{Directory, Replica, registration::check_capacity};
 
 /// A DNS name of 253 bytes, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 259;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Replica {
-    address: String,
-    /// 0 until an added replica reports, which proves that it runs and holds its key.
-    reported_rules: u32,
-}
-
-impl Replica {
-    pub fn from_genesis(rules_version: u32) -> Self {
-        Self { address: String::new(), reported_rules: rules_version }
-    }
-}
 
 impl Directory {
     /// Returns the current replicas by id. One that is still as in the genesis has no address.

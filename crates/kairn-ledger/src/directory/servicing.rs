@@ -1,21 +1,13 @@
 //! Each instrument's status and paying agent.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use kairn_protocol::{
-    AssetAction, AssetId, InstrumentStatus, InstrumentView, IssuerId, MemberId, Rejection,
+    AssetAction, AssetId, InstrumentStatus, InstrumentView, IssuerId, Rejection,
     limits::MAX_SERVICED_ASSETS,
 };
-use serde::{Deserialize, Serialize};
 
-use super::Directory;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Servicing {
-    /// By asset, up to the highest one whose status was ever set. Each new trade reads it.
-    statuses: Vec<InstrumentStatus>,
-    paying_agents: BTreeMap<AssetId, MemberId>,
-}
+use super::{Directory, Servicing};
 
 impl Directory {
     #[inline]

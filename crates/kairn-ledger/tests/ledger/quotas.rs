@@ -27,7 +27,7 @@ fn create_full_networks() -> [(Network, Refusal); 3] {
 }
 
 #[test]
-fn row_that_adds_no_trade_is_answered_without_room() {
+fn row_that_adds_no_trade_is_answered_without_quota() {
     let terms = build_purchase(BOB, BOND, 1, 1);
     for (mut network, refusal) in create_full_networks() {
         let mixed_group = build_group(TODAY, &[("B", terms), ("new", terms)]);
@@ -63,7 +63,7 @@ fn send_without_new_trades(network: &mut Network, trade_ids: &[&str]) -> Outcome
 }
 
 #[test]
-fn group_without_new_trades_needs_no_room_and_withdraws_a_new_row() {
+fn group_without_new_trades_needs_no_quota_and_withdraws_a_new_row() {
     for (mut network, _) in create_full_networks() {
         let acks = list_acks(send_without_new_trades(&mut network, &["B", "new"]));
         let withdrawn = TradeAck::Rejected(TradeRejection::Withdrawn);

@@ -83,7 +83,7 @@ pub struct Outbox {
     pub(super) work_available: Notify,
     pub(super) rows_expired: Notify,
     flush_needed: Notify,
-    room_available: Notify,
+    capacity_available: Notify,
 }
 
 impl Outbox {
@@ -118,7 +118,7 @@ impl Outbox {
             work_available: Notify::new(),
             rows_expired: Notify::new(),
             flush_needed: Notify::new(),
-            room_available: Notify::new(),
+            capacity_available: Notify::new(),
         }))
     }
 
@@ -146,7 +146,7 @@ impl Outbox {
             self.flush_needed.notify_one();
         }
         if state.check_active().is_err() {
-            self.room_available.notify_one();
+            self.capacity_available.notify_one();
         }
         result
     }
@@ -184,7 +184,7 @@ impl Outbox {
             RowDelay::Starting | RowDelay::NotActive | RowDelay::TakingOver => None,
         });
         metrics.outbox_delays.lock().set_state(cause, Instant::now());
-        self.room_available.notify_one();
+        self.capacity_available.notify_one();
         (effects, *wake_time)
     }
 
@@ -209,8 +209,8 @@ impl Outbox {
         start: RequestStart,
     ) -> Result<Submission, MemberError> {
         let _guard = self.submission_lock.lock().await;
-        while !self.has_room(rows.len())? {
-            self.room_available.notified().await;
+        while !self.has_capacity(rows.len())? {
+            self.capacity_available.notified().await;
         }
         self.push_rows(rows, start)
     }
@@ -227,7 +227,7 @@ impl Outbox {
     }
 
     /// Returns whether the limits allow a submission of `row_count` trades now.
-    pub fn has_room(&self, row_count: usize) -> Result<bool, MemberError> {
+    pub fn has_capacity(&self, row_count: usize) -> Result<bool, MemberError> {
         self.check_active()?;
         Ok(self.read(|state| {
             state.count_unsigned_rows() + row_count.min(MAX_QUEUED_TRADES) <= MAX_QUEUED_TRADES
@@ -339,7 +339,7 @@ impl Outbox {
         let (live_indexes, row_count) = loop {
             let (batch, row_count) =
                 self.update(|state| (state.take_records(), state.count_rows()));
-            self.room_available.notify_one();
+            self.capacity_available.notify_one();
             files.append_batch(&batch)?;
             remaining_count = remaining_count.saturating_sub(batch.row_count);
             if remaining_count == 0 {

@@ -212,7 +212,7 @@ async fn restart_keeps_the_order_of_rows_that_moved_between_queues() {
         buyer.submit_trades(vec![*trade]).await.unwrap();
         sleep(BATCH_INTERVAL).await;
     }
-    // One row is accepted each time. The next two are refused, and return to the front of their lane.
+    // One row is accepted each time. The next two are refused, and return to the front of their retry queue.
     for quota in PAIR_QUOTA + 1..=PAIR_QUOTA + 2 {
         let parameters = Parameters { max_pending_trades: 4 * quota, ..create_parameters() };
         operator.execute(&Command::SetParameters(parameters)).await.unwrap();
@@ -377,10 +377,10 @@ async fn resubmission_of_a_rejected_row_survives_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn deferred_rows_for_many_counterparties_delay_no_row_that_has_room() {
-    const LANE_COUNT: u16 = 600;
+    const RETRY_QUEUE_COUNT: u16 = 600;
     let (mut fixture, buyer) = start_at_pair_quota().await;
     let operator = fixture.connect("operator");
-    let members = Vec::from_iter((3..3 + LANE_COUNT).map(MemberId));
+    let members = Vec::from_iter((3..3 + RETRY_QUEUE_COUNT).map(MemberId));
     let admissions = members.iter().map(|member| MemberAdmission {
         bic: format!("BANKDEFF{:03}", member.0),
         ..create_admission(*member)
@@ -395,7 +395,7 @@ async fn deferred_rows_for_many_counterparties_delay_no_row_that_has_room() {
         operator.execute(&Command::SetParameters(parameters)).await.unwrap();
     };
     set_quota(PAIR_QUOTA).await;
-    let mut trades = create_trades(BUYER, 2000..2000 + u64::from(LANE_COUNT));
+    let mut trades = create_trades(BUYER, 2000..2000 + u64::from(RETRY_QUEUE_COUNT));
     trades.iter_mut().zip(members).for_each(|(it, member)| it.terms.counterparty = member);
     let submission = buyer.submit_trades(trades).await.unwrap();
     wait_for_batches(&buyer, 3).await;

@@ -23,6 +23,7 @@
 //! its shard. A *slot* is the index of a position that a close touches. An *item* is a new trade, or
 //! a waiting one that the close has *loaded*.
 
+mod adoption;
 mod backlog;
 mod by_member;
 mod calls;
@@ -31,6 +32,7 @@ mod decision;
 mod edges;
 mod exclusion;
 mod frozen;
+mod inputs;
 mod record;
 mod result;
 mod selection;
@@ -41,7 +43,7 @@ pub use backlog::{Backlog, BacklogHeader, BacklogPage, BacklogSnapshot, InvalidS
 pub use by_member::ByMember;
 pub use calls::{CashCall, compute_cash_calls, compute_positions};
 pub use collector::Collector;
-pub use decision::{Decision, InvalidDecision, Work, adopt_decision, close_covered_batch};
+pub use decision::{Decision, InvalidDecision, Work};
 use exclusion::ExclusionInput;
 pub use exclusion::MAX_EXCLUSION_ROUNDS;
 pub use frozen::FrozenBatch;
@@ -53,23 +55,11 @@ use selection::{Context, InitialSlots, ShardState, select_trades};
 pub use trade_copy::TradeCopy;
 pub use transfers::{Net, Transfers};
 
-use crate::{Cover, Parallelism, cover::get_capped_cover, grouping::Grouped};
-
-/// A trade is overdue in a batch whose id exceeds its age by at least this.
-pub const OVERDUE_BATCHES: u32 = 6;
-
-/// What the caller knows when funding closes.
-#[derive(Clone, Copy)]
-pub struct Funding<'a> {
-    /// The covers of one asset sum to at most `MAX_AMOUNT`, as its balances do. Each change since the
-    /// last close must have been reported with [`Backlog::note_cover_change`].
-    pub cover: &'a dyn Cover,
-    /// By member: whether it has a batch authorisation or a standing cap. If not, and it is excluded,
-    /// it stays out.
-    pub is_authorised: &'a [bool],
-    /// If not, every excluded member stays out.
-    pub is_readmission_enabled: bool,
-}
+pub use self::{
+    adoption::{adopt_decision, close_covered_batch},
+    inputs::{Funding, OVERDUE_BATCHES, Step},
+};
+use crate::{Parallelism, cover::get_capped_cover, grouping::Grouped};
 
 /// Work that was done for a close ahead of it. It changes no result.
 #[derive(Debug, Default)]
@@ -78,19 +68,6 @@ pub struct Prepared<'a> {
     /// unchanged keep its transfers.
     pub close: Option<&'a Close>,
     pub slots: SlotCache,
-}
-
-/// A step of [`close_batch`], in their order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Step {
-    Cover,
-    Exclusion,
-    /// Loads waiting trades, and resolves each shard as if cash were unlimited.
-    Securities,
-    /// Drops purchases of the members that are short of cash, and adds what then fits.
-    Cash,
-    Gridlock,
-    Transfers,
 }
 
 /// Decides which trades of `batch` and `backlog` settle. The result is a function of those two and

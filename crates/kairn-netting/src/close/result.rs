@@ -9,9 +9,8 @@ use itertools::Itertools;
 use kairn_protocol::{AssetId, BatchCounts, MemberId, Trade, TradeNumber};
 
 use super::{
-    Backlog, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch, InvalidDecision, Net,
-    Transfers,
-    decision::ShardDecision,
+    Backlog, Blocker, ByMember, Decision, EligibleTrade, FrozenBatch, InvalidDecision, Transfers,
+    decision::{ShardDecision, check_net},
     exclusion::CacheUpdates,
     frozen::{Item, iter_members},
     selection::ShardState,
@@ -162,21 +161,6 @@ fn list_trade_changes(
         }
     }
     (changes, totals)
-}
-
-/// Returns the net of a position whose debit is covered.
-#[inline]
-pub(super) fn check_net(
-    member: MemberId,
-    asset: AssetId,
-    cover: u64,
-    net: i128,
-) -> Result<Net, InvalidDecision> {
-    if net < -i128::from(cover) {
-        return Err(InvalidDecision::Uncovered { member, asset });
-    }
-    let amount = net.try_into().map_err(|_| InvalidDecision::ExcessCredit(asset))?;
-    Ok(Net { amount, asset, member })
 }
 
 /// `shards` have the selection that `decision` describes.

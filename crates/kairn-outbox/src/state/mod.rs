@@ -208,7 +208,7 @@ impl OutboxState {
         let mut handles = self.rows.list_handles();
         handles.sort_unstable();
         self.scheduler = Scheduler::default();
-        self.copies.claim = (claim_index, self.order.take_position());
+        self.copies.claim = (claim_index, self.order.take_timestamp());
         let max_version = RequestVersion::new(epoch, self.copies.claim.1);
         for &handle in &handles {
             let row = self.rows.get_row_mut(handle).expect("the handle is current");
@@ -425,7 +425,7 @@ impl OutboxState {
             Phase::Active(_) => match self.scheduler.get_deferral() {
                 Some(deferral) => RowDelay::Deferred(deferral),
                 None if self.count_unsigned_rows() > 0 && self.find_send_time().is_none() => {
-                    if self.groups.books_window.has_room() {
+                    if self.groups.books_window.has_capacity() {
                         RowDelay::Window
                     } else {
                         RowDelay::Books

@@ -135,7 +135,7 @@ impl OutboxState {
         if NodeEpoch::from_sequence(sequence) == self.epoch && self.epoch > NodeEpoch(0) {
             *next_sequence = (sequence + 1).max(*next_sequence);
             // Without a version, as from another program, a command has that of its sequence.
-            self.order.skip_positions(self.control.next_sequence - self.epoch.claim_sequence());
+            self.order.skip_timestamps(self.control.next_sequence - self.epoch.claim_sequence());
         }
     }
 

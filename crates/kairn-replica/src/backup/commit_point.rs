@@ -86,7 +86,7 @@ pub(crate) async fn record_commit_points(node: Arc<Node>) -> Result<(), ReplicaE
     write_commit_point(&node.environment, &node.config, stored)?;
     let file = node.environment.file_system.open_file(&get_path(&node.config))?;
     loop {
-        let progress = *node.admission_progress.borrow();
+        let progress = *node.progress.admission.borrow();
         let log_id = node.consensus.find_durable_log_id(progress.index);
         if let Some(log_id) = log_id.filter(|log_id| *log_id > stored.log_id)
             && !is_epoch_pending(&node, progress.history_epoch)
@@ -100,7 +100,7 @@ pub(crate) async fn record_commit_points(node: Arc<Node>) -> Result<(), ReplicaE
         }
         sleep(WRITE_INTERVAL).await;
         if log_id.is_some() {
-            wait_until(&node.admission_progress, |current| current.index != progress.index).await;
+            wait_until(&node.progress.admission, |current| current.index != progress.index).await;
         }
     }
 }

@@ -41,7 +41,7 @@ pub(crate) fn read_bootstrap_deadline_ms(
 }
 
 pub(crate) async fn record_first_service(node: Arc<Node>) -> Result<(), ReplicaError> {
-    wait_until(&node.is_serving, |is_serving| *is_serving).await;
+    wait_until(&node.health.is_serving, |is_serving| *is_serving).await;
     let write_marker = |node: &Node| {
         let (path, network_id) = (get_service_marker(&node.config), node.network_id.to_string());
         if let Err(error) = node.environment.file_system.replace_file(&path, network_id.as_bytes())

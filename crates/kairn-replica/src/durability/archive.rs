@@ -70,7 +70,7 @@ pub(crate) async fn maintain_archive(node: Arc<Node>) -> Result<(), ReplicaError
 fn move_chunks(node: &Node) -> Result<(), StorageError> {
     verify_stored_chunks(node, Tier::Archive)?;
     // Until then, this may be a start without the data volume.
-    if *node.is_serving.borrow() {
+    if *node.health.is_serving.borrow() {
         node.history.withdraw_superseded_chunks()?;
     }
     let local_count = node.config.tuning.local_history_batches;

@@ -31,12 +31,12 @@ use crate::node::Node;
 
 pub(crate) fn get_storage_status(node: &Node) -> StorageStatus {
     // Read first: an inventory from before a snapshot's installation lists nothing as missing.
-    let is_caught_up = *node.is_serving.borrow();
+    let is_caught_up = *node.health.is_serving.borrow();
     let directory_error = node.durability.directory_error.lock().clone();
     StorageStatus {
         history: node.history.get_inventory(),
         is_caught_up,
-        is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
+        is_disk_low: node.health.is_disk_low.load(Ordering::Relaxed),
         archive_error: directory_error.or_else(|| node.durability.archive_error.lock().clone()),
         snapshot_error: node.durability.snapshot_error.lock().clone(),
         written_bytes: node.environment.measure_written_bytes(),

@@ -48,14 +48,14 @@ fn check_certificate(
 /// Returns whether no peer has the chunk of `batch_id`, which this replica lacks too. Without a
 /// majority, it cannot tell.
 fn is_lost(node: &Node, batch_id: BatchId) -> bool {
-    let is_caught_up = *node.is_serving.borrow();
+    let is_caught_up = *node.health.is_serving.borrow();
     is_caught_up && find_lost_batches(node).contains(&batch_id.0)
 }
 
 /// Verifies the files in `tier` that have no record, once the replica has caught up. Until then its
 /// own chain may be one that a restore has abandoned.
 pub(super) fn verify_stored_chunks(node: &Node, tier: Tier) -> Result<(), StorageError> {
-    if !*node.is_serving.borrow() {
+    if !*node.health.is_serving.borrow() {
         return Ok(());
     }
     node.history.verify_candidates(tier, |candidate| check_candidate(node, candidate))
@@ -68,7 +68,7 @@ fn check_candidate(node: &Node, candidate: Candidate) -> Verdict {
         let digest = find_settlement_digest(node, batch_id);
         check_certificate(node, chunk, digest)?;
         // After an installation, the history is reset before the epochs are replaced.
-        if node.admission_progress.borrow().pipeline.last_settled < batch_id
+        if node.progress.admission.borrow().pipeline.last_settled < batch_id
             || digest.is_none() && !is_lost(node, batch_id.next())
         {
             return Ok(false);

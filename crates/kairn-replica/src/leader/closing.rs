@@ -21,7 +21,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// entries.
 pub(super) async fn close_funding(node: &Node, batch_id: BatchId) {
     if let Some(index) = commit_close(node, batch_id).await {
-        wait_until(&node.admission_progress, |progress| progress.index >= index).await;
+        wait_until(&node.progress.admission, |progress| progress.index >= index).await;
     }
 }
 

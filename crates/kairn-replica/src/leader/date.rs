@@ -11,7 +11,7 @@ use crate::{node::Node, watch::wait_until};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) async fn report_dates(node: &Node) {
-    wait_until(&node.is_serving, |is_serving| *is_serving).await;
+    wait_until(&node.health.is_serving, |is_serving| *is_serving).await;
     loop {
         if let Some(date) = find_unreported_date(node)
             && let Ok(index) = propose_entry(node, &Entry::ReportDate(date)).await
@@ -30,7 +30,7 @@ pub(super) fn propose_date_before_trades(
     node: &Node,
     proposed_date: &mut Option<TradeDate>,
 ) -> bool {
-    if !node.admission_progress.borrow().rules.is_some_and(|it| it.has(Capability::OrderedStreams))
+    if !node.progress.admission.borrow().rules.is_some_and(|it| it.has(Capability::OrderedStreams))
     {
         return true;
     }
@@ -44,10 +44,10 @@ pub(super) fn propose_date_before_trades(
 
 /// Returns the current date, if a report of it would change the ledger's date.
 fn find_unreported_date(node: &Node) -> Option<TradeDate> {
-    let ledger_date = node.admission_progress.borrow().ledger_date?;
+    let ledger_date = node.progress.admission.borrow().ledger_date?;
     let time = node.consensus.get_majority_time()?;
     let [min_date, max_date] = [time.time_ms, time.max_time_ms].map(TradeDate::from_time_ms);
     let date = ledger_date.min(max_date).max(min_date);
-    let clock_date = TradeDate::from_time_ms(node.pipeline.borrow().ledger_time_ms);
+    let clock_date = TradeDate::from_time_ms(node.progress.pipeline.borrow().ledger_time_ms);
     (date.max(clock_date) != ledger_date).then_some(date)
 }

@@ -4,6 +4,7 @@ mod closing;
 mod date;
 mod membership;
 mod proposal;
+mod proposer;
 mod timers;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -77,7 +78,7 @@ async fn lead_term(
         biased;
         result = certify_batches(node, &certified) => result,
         result = schedule_batches(node, &certified, timers) => result,
-        () = proposal::propose_commands(node) => Ok(()),
+        () = proposer::propose_commands(node) => Ok(()),
         () = membership::reconcile_membership(node) => Ok(()),
         () = transfer_leadership_when_lagging(node) => Ok(()),
         () = date::report_dates(node) => Ok(()),
@@ -87,7 +88,7 @@ async fn lead_term(
 /// Returns once the log holds the beginning of epoch `id`, which pauses settlement. The ledger
 /// ignores the repetition by a leader that is still replaying its log.
 async fn begin_history_epoch(node: &Arc<Node>, id: HistoryEpochId) -> Result<(), ReplicaError> {
-    while node.pipeline.borrow().history_epoch < id {
+    while node.progress.pipeline.borrow().history_epoch < id {
         let fork = crate::backup::find_fork_point(node).await?;
         let (first_index, last_settled) = (fork.log_id.index + 1, fork.last_settled);
         if propose_entry(node, &Entry::BeginEpoch { id, first_index, last_settled }).await.is_ok() {
@@ -121,7 +122,7 @@ fn list_lagging_replicas(node: &Node) -> BTreeSet<ReplicaId> {
     // The indexes of a replica that missed a restore are of another history.
     let rejoined = reports.iter().filter(|report| report.has_rejoined(epoch));
     let max_peer_index = rejoined.map(|report| report.status.applied_index).max().unwrap_or(0);
-    indexes.push((node.id, node.admission_progress.borrow().index));
+    indexes.push((node.id, node.progress.admission.borrow().index));
     let lagging = indexes.into_iter().filter(|(_, index)| index + MAX_LAG_ENTRIES < max_peer_index);
     lagging.map(|(replica, _)| replica).collect()
 }
@@ -132,7 +133,7 @@ pub(crate) fn update_leader_preference(node: &Node) {
     let mut replicas = list_lagging_replicas(node);
     replicas.extend(node.get_directory().list_removed_replicas());
     node.consensus.set_lagging_replicas(replicas);
-    node.consensus.set_stolen_percent(node.usage.lock().measure_stolen_percent());
+    node.consensus.set_stolen_percent(node.telemetry.usage.lock().measure_stolen_percent());
 }
 
 /// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
@@ -153,8 +154,9 @@ async fn certify_batches(
     certified: &watch::Sender<Option<SettleEntry>>,
 ) -> Result<(), ReplicaError> {
     loop {
-        wait_until(&node.pipeline, |view| view.last_computed > view.pipeline.last_settled).await;
-        let Some((proposal, signers)) = node.last_result.lock().clone() else {
+        wait_until(&node.progress.pipeline, |view| view.last_computed > view.pipeline.last_settled)
+            .await;
+        let Some((proposal, signers)) = node.progress.last_result.lock().clone() else {
             // A snapshot has replaced the result, and `Admission` has yet to publish that.
             tokio::time::sleep(LAG_POLL_INTERVAL).await;
             continue;
@@ -164,7 +166,7 @@ async fn certify_batches(
             let attestations =
                 gather_attestations(node, Subject::Batch(batch_id), proposal.digest, signers)
                     .await?;
-            node.timelines.record_certificate(batch_id);
+            node.telemetry.timelines.record_certificate(batch_id);
             let certificate = Certificate { result: proposal.result.clone(), attestations };
             let is_snapshot_due = node.snapshots.is_due(&node.config.tuning, batch_id);
             certified.send_replace(Some(SettleEntry {
@@ -177,7 +179,7 @@ async fn certify_batches(
         };
         tokio::select! {
             biased;
-            () = wait_until(&node.pipeline, |view| view.pipeline.last_settled >= batch_id) => {}
+            () = wait_until(&node.progress.pipeline, |view| view.pipeline.last_settled >= batch_id) => {}
             result = gather => result?,
         }
     }
@@ -189,8 +191,9 @@ async fn schedule_batches(
     timers: &mut BatchTimers,
 ) -> Result<(), ReplicaError> {
     // While the log replays, the view may show a close that a later `SetSchedule` has moved.
-    wait_until(&node.is_serving, |is_serving| *is_serving).await;
-    let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
+    wait_until(&node.health.is_serving, |is_serving| *is_serving).await;
+    let (mut pipeline, mut certificates) =
+        (node.progress.pipeline.subscribe(), certified.subscribe());
     timers.scheduler.start_term();
     let mut last_settlement = None;
     loop {

@@ -37,7 +37,7 @@ impl BatchTimers {
         let last_called = node.consensus.compute_network_progress().last_called;
         let commit_duration_ms = node.proposals.get_commit_duration().as_millis() as u64;
         let view = PipelineView { last_called, commit_duration_ms, ..view };
-        let mut plan = self.scheduler.poll(&view, &node.funding_answers.lock(), now);
+        let mut plan = self.scheduler.poll(&view, &node.progress.funding_answers.lock(), now);
         if is_funding {
             plan.wake_after_ms = plan.wake_after_ms.min(FUNDING_POLL_INTERVAL_MS);
         }
@@ -46,19 +46,20 @@ impl BatchTimers {
 
     /// Call this every [`FOLLOWER_POLL_INTERVAL`] while the replica does not lead.
     pub fn observe_funding(&mut self, node: &Node) {
-        let (monotonic_ms, mut view) = (self.begin_poll(node), *node.pipeline.borrow());
+        let (monotonic_ms, mut view) = (self.begin_poll(node), *node.progress.pipeline.borrow());
         let has_leader = node.consensus.watch_status().borrow().leader.is_some();
-        if !(has_leader && *node.is_serving.borrow()) {
+        if !(has_leader && *node.health.is_serving.borrow()) {
             view.last_called = BatchId(0);
         }
-        self.scheduler.observe_funding(&view, &node.funding_answers.lock(), monotonic_ms);
+        self.scheduler.observe_funding(&view, &node.progress.funding_answers.lock(), monotonic_ms);
     }
 
     /// Returns the monotonic time in milliseconds.
     fn begin_poll(&mut self, node: &Node) -> u64 {
         let to_monotonic_ms = |time: Instant| (time - self.start).as_millis() as u64;
         let now_ms = to_monotonic_ms(Instant::now());
-        self.scheduler.set_serving_change(node.serving_change_time.lock().map(to_monotonic_ms));
+        self.scheduler
+            .set_serving_change(node.health.serving_change_time.lock().map(to_monotonic_ms));
         let gap_ms = now_ms - std::mem::replace(&mut self.last_poll_ms, now_ms);
         self.scheduler.exclude_stall(gap_ms.saturating_sub(MAX_POLL_GAP_MS));
         now_ms

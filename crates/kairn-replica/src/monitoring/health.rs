@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::{durability, node::Node, status::get_status};
 
 pub(super) fn find_unready_reason(node: &Node) -> Option<String> {
-    if *node.is_serving.borrow() {
+    if *node.health.is_serving.borrow() {
         return durability::find_pending_repair(node);
     }
     let status = node.consensus.watch_status().borrow().clone();
@@ -18,7 +18,7 @@ pub(super) fn find_unready_reason(node: &Node) -> Option<String> {
     } else if !status.has_majority {
         "not in contact with a majority".to_owned()
     } else {
-        format!("applying the log, at index {}", node.settlement_progress.borrow().index)
+        format!("applying the log, at index {}", node.progress.settlement.borrow().index)
     })
 }
 
@@ -55,7 +55,7 @@ pub(super) fn list_replica_health(node: &Node) -> Vec<ReplicaHealth> {
         let report = reports.iter().find(|report| report.status.replica == id);
         describe(id, report.map(|report| &report.status), report.is_some_and(|it| it.is_disk_low))
     });
-    let own = describe(node.id, Some(&own_status), node.is_disk_low.load(Ordering::Relaxed));
+    let own = describe(node.id, Some(&own_status), node.health.is_disk_low.load(Ordering::Relaxed));
     let mut replicas: Vec<_> = peers.chain([own]).collect();
     replicas.sort_by_key(|replica| replica.id);
     replicas

@@ -58,7 +58,7 @@ fn register_status(registry: &mut Registry, node: &Node) {
         "Trades that the network has settled or cancelled",
         settled,
     );
-    let (pipeline, settlement_index) = (status.pipeline, node.settlement_progress.borrow().index);
+    let (pipeline, settlement_index) = (status.pipeline, node.progress.settlement.borrow().index);
     if let Some(skew_ms) = node.consensus.get_clock_skew_ms() {
         let skew = ConstGauge::new(skew_ms as f64 / 1000.0);
         registry.register("clock_skew_seconds", "This clock's time less the majority's", skew);
@@ -184,12 +184,12 @@ fn register_storage(registry: &mut Registry, node: &Node) {
 }
 
 fn register_recorded(registry: &mut Registry, node: &Node) {
-    let Recorded { finality, free_disk_bytes } = node.metrics.recorded.lock().clone();
+    let Recorded { finality, free_disk_bytes } = node.telemetry.metrics.recorded.lock().clone();
     node.intake.metrics.lock().register_metrics(registry);
     crate::relay::get_hop_stats(node).register_metrics(registry);
     let (delays, help) = (node.proposals.delays.lock().clone(), "Time in which trades were held");
     delays.register_metric(registry, "proposal_delay_seconds", help);
-    let unmatched_count = Some(node.admission_progress.borrow().unmatched_trade_count);
+    let unmatched_count = Some(node.progress.admission.borrow().unmatched_trade_count);
     let help = "Per batch, from its scheduled close until this replica applied Settle";
     registry.register("finality_seconds", help, finality);
     let min_free_disk_bytes = Some(node.config.tuning.min_free_disk_bytes);
@@ -211,7 +211,8 @@ pub(super) async fn get_metrics(
     register_status(&mut registry, node);
     register_outages(&mut registry, node);
     register_last_batch(&mut registry, node);
-    let (totals, slip) = (node.timelines.get_totals(), node.slip.lock().get_total());
+    let (totals, slip) =
+        (node.telemetry.timelines.get_totals(), node.telemetry.slip.lock().get_total());
     register_timelines(&mut registry, &totals, slip, &node.get_directory());
     register_peers(&mut registry, node);
     register_storage(&mut registry, node);

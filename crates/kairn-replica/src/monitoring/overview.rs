@@ -99,9 +99,11 @@ fn summarise_batch(
 }
 
 fn list_timelines(node: &Node) -> Vec<TimelineView> {
-    let (directory, last_batch) = (node.get_directory(), node.pipeline.borrow().last_called.0);
+    let (directory, last_batch) =
+        (node.get_directory(), node.progress.pipeline.borrow().last_called.0);
     let batch_ids = last_batch.saturating_sub(LISTED_BATCH_COUNT as u64) + 1..=last_batch;
-    let timelines = batch_ids.filter_map(|id| node.timelines.get_timeline(BatchId(id), node.id));
+    let timelines =
+        batch_ids.filter_map(|id| node.telemetry.timelines.get_timeline(BatchId(id), node.id));
     timelines.filter_map(|timeline| describe_timeline(timeline, &directory)).collect()
 }
 
@@ -111,8 +113,8 @@ pub(super) async fn get_overview(
     let node = console.get_node()?;
     let directory = node.get_directory();
     let replicas = list_replica_health(node);
-    let is_serving = *node.is_serving.borrow();
-    let business_day = node.business_clock.lock().to_view().to_status();
+    let is_serving = *node.health.is_serving.borrow();
+    let business_day = node.progress.business_clock.lock().to_view().to_status();
     Ok(Json(Overview {
         replica_id: node.id,
         network_id: node.network_id.to_string(),
@@ -145,7 +147,8 @@ fn describe_exclusions(
     batch_id: BatchId,
     exclusions: &[Exclusion],
 ) -> Vec<ExclusionView> {
-    let members = node.timelines.get_timeline(batch_id, node.id).and_then(|it| it.members);
+    let members =
+        node.telemetry.timelines.get_timeline(batch_id, node.id).and_then(|it| it.members);
     let directory = node.get_directory();
     let describe = |exclusion: &Exclusion| ExclusionView {
         round: exclusion.round,

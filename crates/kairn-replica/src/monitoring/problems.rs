@@ -39,9 +39,9 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
     let time_ms = node.environment.get_time_ms().saturating_add_signed(-skew_ms);
     let mut problems = find_replica_problems(node);
     // Any other replica's view of the batches may be out of date.
-    if *node.is_serving.borrow() {
-        let view = *node.pipeline.borrow();
-        let has_trades = node.admission_progress.borrow().accepted_trade_count > 0;
+    if *node.health.is_serving.borrow() {
+        let view = *node.progress.pipeline.borrow();
+        let has_trades = node.progress.admission.borrow().accepted_trade_count > 0;
         let batches = select_reports(node, MAX_REPORT_COUNT, |report, _| {
             let result = &report.certificate.result;
             // Nothing is expected to settle while the network is closed, so such a batch counts as one without a backlog.
@@ -50,7 +50,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         });
         let retention_days = node.get_directory().parameters().retention_days;
         let (calendar, progress) =
-            (node.business_clock.lock().to_view(), *node.settlement_progress.borrow());
+            (node.progress.business_clock.lock().to_view(), *node.progress.settlement.borrow());
         problems.extend(find_calendar_problem(&calendar, progress.awaited_date));
         problems.extend(find_signer_problem(node));
         problems.extend(find_rules_problem(node, &view));
@@ -61,7 +61,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         if problems.iter().any(|problem| problem.code == "stalled") {
             problems.extend(build_funding_warning(&list_awaited_bics(node, &view)));
         }
-        problems.extend(node.slip.lock().find_problem(view.batch_interval_ms));
+        problems.extend(node.telemetry.slip.lock().find_problem(view.batch_interval_ms));
         problems.extend(find_clock_problem(view.ledger_time_ms, retention_days, time_ms));
         problems.extend(node.intake.metrics.lock().find_lasting_refusal().map(|refusal| {
             Problem::new_outage(
@@ -70,7 +70,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
             )
         }));
     }
-    let mut known = node.metrics.problems.lock();
+    let mut known = node.telemetry.metrics.problems.lock();
     keep_start_of_default(&known, &mut problems);
     Problem::update_list(&mut known, problems, time_ms);
     known.clone()
@@ -89,7 +89,7 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
     let (id, peers, reports) = (node.id, node.peers.list_peers(), node.peers.list_health());
     let (replica_count, mut problems) = (peers.len() + 1, Vec::new());
     if let Some(reason) = find_unready_reason(node) {
-        let is_taking_trades = *node.is_serving.borrow();
+        let is_taking_trades = *node.health.is_serving.borrow();
         problems.push(if is_taking_trades {
             Problem::new_warning("repairing", format!("Replica {id} is not ready: {reason}."))
         } else if reports.iter().any(|report| report.status.is_serving) {
@@ -105,7 +105,7 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
                  trades, and nothing settles unless a majority runs without it.", reports.len() + 1))
         });
     }
-    let is_disk_low = node.is_disk_low.load(Ordering::Relaxed);
+    let is_disk_low = node.health.is_disk_low.load(Ordering::Relaxed);
     let low_count = reports.iter().filter(|it| it.is_disk_low).count() + usize::from(is_disk_low);
     let cause = format!(
         "{low_count} of {replica_count} replicas have less free disk space than min_free_disk_bytes."
@@ -155,7 +155,7 @@ fn find_active_set_problem(node: &Node) -> Option<Problem> {
 /// The signers follow the replicas only as batches settle, so a majority of the voters may be none of
 /// the signers.
 fn find_signer_problem(node: &Node) -> Option<Problem> {
-    let (voters, signer_sets) = (node.peers.get_voters(), node.signer_sets.lock().clone());
+    let (voters, signer_sets) = (node.peers.get_voters(), node.progress.signer_sets.lock().clone());
     let mut running: Vec<_> = node.peers.list_health().iter().map(|it| it.status.replica).collect();
     running.push(node.id);
     let count_running = |set: &[ReplicaId]| set.iter().filter(|id| running.contains(id)).count();
@@ -208,7 +208,7 @@ fn format_ids(ids: &[ReplicaId]) -> String {
 
 /// Returns the members whose answers the oldest unsettled batch awaits.
 fn list_awaited_bics(node: &Node, view: &PipelineView) -> Vec<String> {
-    let (directory, answers) = (node.get_directory(), node.funding_answers.lock());
+    let (directory, answers) = (node.get_directory(), node.progress.funding_answers.lock());
     let is_open = answers.batch_id > view.pipeline.last_closed.max(view.last_funded);
     let members = answers.awaited.iter().filter(|_| is_open);
     members.filter_map(|member| Some(directory.get_bic(*member)?.to_owned())).collect()

@@ -17,7 +17,7 @@ fn load_earlier_reports(node: &Node) {
         node.batches.select_newest(usize::MAX, |it| it.report.as_ref().map(|_| it.batch_id));
     let batch_ids = (1..known.first().map_or(next_batch, |first| next_batch.min(*first)).0).rev();
     let reports = batch_ids.map_while(|id| find_report(node, BatchId(id)).ok().flatten());
-    node.metrics.earlier_reports.get_or_init(|| reports.take(MAX_REPORT_COUNT).collect());
+    node.telemetry.metrics.earlier_reports.get_or_init(|| reports.take(MAX_REPORT_COUNT).collect());
 }
 
 /// Returns `select` of the newest `max_count` consecutive reports, oldest first.
@@ -29,7 +29,7 @@ pub(super) fn select_reports<T>(
     let recent = node.batches.select_newest(max_count, |batch| {
         Some((batch.batch_id, select(batch.report.as_ref()?, batch.timings)))
     });
-    let earlier = node.metrics.earlier_reports.get().map_or(&[][..], Vec::as_slice);
+    let earlier = node.telemetry.metrics.earlier_reports.get().map_or(&[][..], Vec::as_slice);
     let is_adjacent = (earlier.first().zip(recent.first()))
         .is_none_or(|(newest, (first, _))| newest.certificate.result.batch_id.next() == *first);
     let earlier = earlier.iter().take(if is_adjacent { max_count - recent.len() } else { 0 });
@@ -40,13 +40,13 @@ pub(super) fn select_reports<T>(
 /// Returns the report of `batch_id`, if [`select_reports`] can list it.
 pub(super) fn get_report(node: &Node, batch_id: BatchId) -> Option<BatchReport> {
     node.batches.get(batch_id).and_then(|batch| batch.report).or_else(|| {
-        let mut earlier = node.metrics.earlier_reports.get()?.iter();
+        let mut earlier = node.telemetry.metrics.earlier_reports.get()?.iter();
         earlier.find(|report| report.certificate.result.batch_id == batch_id).cloned()
     })
 }
 
 pub(super) async fn load_reports_when_serving(node: Arc<Node>) {
-    if node.is_serving.subscribe().wait_for(|is_serving| *is_serving).await.is_ok() {
+    if node.health.is_serving.subscribe().wait_for(|is_serving| *is_serving).await.is_ok() {
         tokio::task::spawn_blocking(move || load_earlier_reports(&node));
     }
 }

@@ -33,8 +33,8 @@ pub(super) struct Samples {
 
 impl Samples {
     pub(super) fn record_sample(&mut self, node: &Node) {
-        let accepted = (Instant::now(), node.admission_progress.borrow().accepted_trade_count);
-        let accepted = node.is_serving.borrow().then_some(accepted);
+        let accepted = (Instant::now(), node.progress.admission.borrow().accepted_trade_count);
+        let accepted = node.health.is_serving.borrow().then_some(accepted);
         let interval = std::mem::replace(&mut self.last_accepted, accepted).zip(accepted);
         let trades_per_second = interval.map(|((start, start_count), (end, end_count))| {
             end_count.saturating_sub(start_count) as f64 / (end - start).as_secs_f64()

@@ -39,7 +39,7 @@ pub(crate) async fn compare_with_voters(node: &Node) -> Result<bool, ReplicaErro
 /// Fails if this replica has settled a batch alone for which `peer` has another result. The
 /// installation of that peer's snapshot would hide the fork, and keep its history.
 pub(crate) async fn check_settled_digest(node: &Node, peer: ReplicaId) -> Result<(), ReplicaError> {
-    let own = *node.admission_progress.borrow();
+    let own = *node.progress.admission.borrow();
     let request = PeerRequest::SettledDigest(own.pipeline.last_settled);
     if node.peers.get_voters().iter().eq([&node.id])
         && let Ok(Some(digest)) = node.peers.call::<Option<Digest>>(peer, &request).await
@@ -55,7 +55,7 @@ async fn has_same_history(node: &Node, peer: ReplicaId) -> Option<bool> {
     let before = get_status(node);
     let health: PeerHealth = node.peers.call(peer, &PeerRequest::Health).await.ok()?;
     node.wait_for_admission(health.status.applied_index).await;
-    let (after, epoch) = (get_status(node), node.admission_progress.borrow().history_epoch);
+    let (after, epoch) = (get_status(node), node.progress.admission.borrow().history_epoch);
     let is_comparable = !is_epoch_pending(node, epoch) && health.has_rejoined(epoch);
     let is_consistent = |own| can_precede(own, &health.status) || can_precede(&health.status, own);
     is_comparable.then(|| is_consistent(&before) && is_consistent(&after))

@@ -79,9 +79,9 @@ pub(super) fn handle_growth_attestation(node: &Node, attestation: &GrowthAttesta
 
 /// Returns `None` unless this replica serves, and has applied a membership with another voter.
 pub(super) fn sign_growth_attestation(node: &Node) -> Option<GrowthAttestation> {
-    let epoch = node.admission_progress.borrow().history_epoch;
+    let epoch = node.progress.admission.borrow().history_epoch;
     let other_voter = node.peers.get_voters().into_iter().find(|voter| *voter != node.id)?;
-    let is_serving = *node.is_serving.borrow();
+    let is_serving = *node.health.is_serving.borrow();
     is_serving.then(|| {
         let signature = node.key.sign(&compute_digest(node, epoch, other_voter));
         GrowthAttestation { epoch, other_voter, signature }

@@ -89,7 +89,7 @@ impl PeerService {
                     status: get_status(node),
                     ack_counts: node.intake.metrics.lock().ack_latency.counts,
                     retired: None,
-                    is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
+                    is_disk_low: node.health.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));
             }
@@ -129,7 +129,7 @@ impl PeerService {
                 return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
             }
             PeerRequest::ShareVerifications(verifications) => {
-                node.timelines.add_verifications(&verifications);
+                node.telemetry.timelines.add_verifications(&verifications);
                 return Ok(encode(&()));
             }
             PeerRequest::Retired => return Err(to_invalid_argument("the request is retired")),

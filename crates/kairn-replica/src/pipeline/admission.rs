@@ -116,14 +116,14 @@ impl AdmissionStage {
     ) -> Result<(), ReplicaError> {
         let (node, index) = (&self.node, point.get_index());
         // The genesis state has index 0 too, like the log's first entry.
-        let last_index = node.admission_progress.borrow().index;
+        let last_index = node.progress.admission.borrow().index;
         assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
         node.early_preparation.drop_entries(index);
         self.applied_term = Some(point.get_term());
         self.commit_epoch.get_or_insert_with(|| node.consensus.get_vote_epoch());
         let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
-            node.admission_progress.send_modify(|progress| progress.index = index);
+            node.progress.admission.send_modify(|progress| progress.index = index);
             let _ = self.settlement.send(Admitted::Blank { index }).await;
             return Ok(());
         };
@@ -221,12 +221,12 @@ impl AdmissionStage {
 async fn apply_late_totals(node: &Node, entry: &PreparedEntry) {
     let Some(batch_id) = node.admission.lock().get_late_batch() else { return };
     if node.admission.lock().needs_late_totals(entry) {
-        wait_until(&node.final_totals, |it| {
+        wait_until(&node.progress.final_totals, |it| {
             it.as_ref().is_some_and(|it| it.batch_id() == batch_id)
         })
         .await;
     }
-    let totals = node.final_totals.borrow().clone();
+    let totals = node.progress.final_totals.borrow().clone();
     totals.inspect(|totals| node.admission.lock().apply_late_totals(totals));
 }
 
@@ -265,7 +265,7 @@ fn publish_directory(node: &Node, admission: &Admission) {
 
 fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     let (pipeline, parameters) = (admission.pipeline(), admission.directory().parameters());
-    let previous_view = *node.pipeline.borrow();
+    let previous_view = *node.progress.pipeline.borrow();
     node.update_pipeline(|view| {
         view.pipeline = pipeline;
         view.history_epoch = admission.history_epoch().id;
@@ -276,12 +276,12 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         view.funding_timeout_ms = parameters.funding_timeout_ms;
         view.needs_majority_time = admission.get_active_rules().has(Capability::BusinessDay);
     });
-    let (view, is_serving) = (*node.pipeline.borrow(), *node.is_serving.borrow());
-    node.slip.lock().observe_entry(&previous_view, &view, is_serving);
-    *node.signer_sets.lock() = admission.list_signer_sets();
-    node.business_clock.lock().clone_from(admission.business_clock());
+    let (view, is_serving) = (*node.progress.pipeline.borrow(), *node.health.is_serving.borrow());
+    node.telemetry.slip.lock().observe_entry(&previous_view, &view, is_serving);
+    *node.progress.signer_sets.lock() = admission.list_signer_sets();
+    node.progress.business_clock.lock().clone_from(admission.business_clock());
     node.consensus.update_report(|report| report.applied.admission = index);
-    node.admission_progress.send_modify(|progress| {
+    node.progress.admission.send_modify(|progress| {
         progress.index = index;
         progress.collecting_trade_count = admission.collecting_trade_count().into();
         progress.unsettled_trade_count = admission.count_unsettled_trades();

@@ -84,7 +84,7 @@ impl SettlementStage {
 
     fn apply_admitted(&mut self, admitted: Admitted) -> Result<(), ReplicaError> {
         if let Admitted::Blank { index } | Admitted::Entry { index, .. } = admitted {
-            let last_index = self.node.settlement_progress.borrow().index;
+            let last_index = self.node.progress.settlement.borrow().index;
             // The genesis state has index 0 too, like the log's first entry.
             assert_eq!(index.saturating_sub(1), last_index, "Settlement applies each entry once");
         }
@@ -93,7 +93,7 @@ impl SettlementStage {
                 // A member is ready once its cursor reaches the end of the log, which may be here.
                 self.history.append(index, &EventBuffer::default())?;
                 self.node.consensus.update_report(|report| report.applied.settlement = index);
-                self.node.settlement_progress.send_modify(|progress| progress.index = index)
+                self.node.progress.settlement.send_modify(|progress| progress.index = index)
             }
             Admitted::Entry { index, entry, snapshot, _permit } => {
                 self.apply_entry(index, entry, snapshot)?
@@ -162,7 +162,7 @@ impl SettlementStage {
                     self.history.seal(report.certificate.result.batch_id, index)?;
                 }
                 if let (Progress::FundingClosed(proposal), Some(signers)) = (&progress, signers) {
-                    *node.last_result.lock() = Some((proposal.clone(), signers));
+                    *node.progress.last_result.lock() = Some((proposal.clone(), signers));
                 }
                 record_progress(node, index, progress, start, times.take());
             }
@@ -205,14 +205,14 @@ fn record_progress(
         Progress::Frozen { batch_id, positions_digest, close_time_ms } => {
             node.batches.insert_frozen(batch_id, positions_digest, get_elapsed_us(start));
             let (age, directory) = (measure_close_age(node, close_time_ms), node.get_directory());
-            node.timelines.record_freeze(batch_id, start, age, directory.member_count());
+            node.telemetry.timelines.record_freeze(batch_id, start, age, directory.member_count());
             publish_calls(node, batch_id);
-            node.urgent_index.send_replace(index);
+            node.progress.urgent_index.send_replace(index);
         }
         Progress::FundingClosed(proposal) => {
             let batch_id = proposal.result.batch_id;
             node.attestations.sign(&node.key, Subject::Batch(batch_id), proposal.digest);
-            node.timelines.record_close(batch_id, start);
+            node.telemetry.timelines.record_close(batch_id, start);
             node.batches.update(batch_id, |batch| {
                 batch.settlement_digest = Some(proposal.digest);
                 let EntryTimes { exclusion_us, readmission_us } = times;
@@ -226,16 +226,16 @@ fn record_progress(
             node.update_pipeline(|view| view.last_computed = batch_id);
         }
         Progress::Settled { report, .. } => {
-            node.urgent_index.send_replace(index);
+            node.progress.urgent_index.send_replace(index);
             let batch_id = report.certificate.result.batch_id;
-            node.timelines.record_settlement(batch_id, start);
+            node.telemetry.timelines.record_settlement(batch_id, start);
             let finality_ms = node
                 .environment
                 .get_time_ms()
                 .saturating_sub(report.certificate.result.close_time_ms);
             // A replica that is not serving may be replaying batches that were final long ago.
-            if *node.is_serving.borrow() {
-                node.metrics.record_finality(finality_ms);
+            if *node.health.is_serving.borrow() {
+                node.telemetry.metrics.record_finality(finality_ms);
             }
             node.batches.update(batch_id, |batch| {
                 let timings = BatchTimings { settle_us: get_elapsed_us(start), finality_ms, ..batch.timings.unwrap_or_default() };
@@ -253,7 +253,10 @@ fn record_progress(
 fn measure_close_age(node: &Node, close_time_ms: u64) -> Option<Duration> {
     let majority_time = node.consensus.get_majority_time();
     let time_ms = majority_time.map_or(node.environment.get_time_ms(), |it| it.time_ms);
-    node.is_serving.borrow().then(|| Duration::from_millis(time_ms.saturating_sub(close_time_ms)))
+    node.health
+        .is_serving
+        .borrow()
+        .then(|| Duration::from_millis(time_ms.saturating_sub(close_time_ms)))
 }
 
 fn publish_calls(node: &Node, batch_id: BatchId) {
@@ -265,9 +268,9 @@ fn publish_calls(node: &Node, batch_id: BatchId) {
 fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.batches.clear();
     // They may be of a history that the snapshot replaces.
-    *node.last_result.lock() = None;
-    node.final_totals.send_replace(None);
-    node.timelines.clear_records();
+    *node.progress.last_result.lock() = None;
+    node.progress.final_totals.send_replace(None);
+    node.telemetry.timelines.clear_records();
     let batch_id = settlement.chain().batch_id.next();
     if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
         node.batches.insert_frozen(batch_id, positions_digest, 0);
@@ -279,16 +282,16 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     if let Some(totals) = settlement.get_final_totals() {
-        node.final_totals.send_replace(Some(totals));
+        node.progress.final_totals.send_replace(Some(totals));
     }
     let is_ready = settlement.is_funding_ready();
-    node.timelines.observe_funding(settlement, is_ready);
+    node.telemetry.timelines.observe_funding(settlement, is_ready);
     if let Some(batch_id) = settlement.get_funding_batch() {
         let states = settlement.list_answer_states().swap_remove(0).1;
         let [answered, awaited] = [AnswerState::Answered, AnswerState::Awaited].map(|expected| {
             states.iter().filter(|(_, state)| *state == expected).map(|it| it.0).collect()
         });
-        *node.funding_answers.lock() = FundingAnswers {
+        *node.progress.funding_answers.lock() = FundingAnswers {
             batch_id,
             answered,
             awaited,
@@ -299,7 +302,7 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
         node.update_pipeline(|view| view.last_funded = last_funded);
     }
     node.consensus.update_report(|report| report.applied.settlement = index);
-    node.settlement_progress.send_replace(SettlementProgress {
+    node.progress.settlement.send_replace(SettlementProgress {
         index,
         settled_trade_count: settlement.settled_trade_count(),
         awaited_date: settlement.find_awaited_date(),

@@ -104,7 +104,7 @@ async fn forward_to_sink(node: &Node, sink: impl BundleSink) {
     let has_applied_earlier_commits = || {
         let current_index = node.consensus.get_progress().committed_index.unwrap_or(0);
         let earlier_index = std::mem::replace(&mut committed_index, current_index);
-        node.admission_progress.borrow().index >= earlier_index
+        node.progress.admission.borrow().index >= earlier_index
     };
     forward_commands(&node.intake, sink, has_applied_earlier_commits).await
 }

@@ -56,7 +56,7 @@ pub(crate) fn compute_bundle_interval(node: &Node) -> Duration {
 
 pub(crate) fn get_intake_conditions(node: &Node) -> IntakeConditions {
     let rate_per_core = node.config.tuning.member_bytes_per_second_per_core;
-    let progress = *node.admission_progress.borrow();
+    let progress = *node.progress.admission.borrow();
     let ledger_date_ms = progress.ledger_date.map(TradeDate::to_time_ms);
     IntakeConditions {
         is_disk_full: node.relay.is_disk_full.load(Ordering::Relaxed),

@@ -50,7 +50,7 @@ impl PreparedPayload {
 
 /// Returns the payload of the entry with `commands`, in the newest encoding that every replica can read.
 pub(crate) fn encode_entry(node: &Node, commands: &[BundledCommand]) -> Bytes {
-    let (directory, rules) = (node.get_directory(), node.admission_progress.borrow().rules);
+    let (directory, rules) = (node.get_directory(), node.progress.admission.borrow().rules);
     let get_key: KeyLookup = &|signer| directory.get_key(signer);
     let may_omit_keys = rules.is_some_and(|rules| rules.has(Capability::StoredFormat3));
     node.broadcast.encode_entry(commands, may_omit_keys.then_some(get_key))

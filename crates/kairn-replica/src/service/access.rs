@@ -59,7 +59,7 @@ pub(super) struct Access {
 }
 
 fn check_serving(node: &Node) -> Result<(), Status> {
-    if *node.is_serving.borrow() {
+    if *node.health.is_serving.borrow() {
         Ok(())
     } else {
         Err(to_unavailable(format!(
@@ -132,7 +132,7 @@ impl Access {
 
     /// Refuses a member's node that cannot follow the active rules. See [`kairn_api::read_caller_rules`].
     pub fn check_caller_rules(&self, caller_rules: Option<Rules>) -> Result<(), Status> {
-        let active_rules = self.node.admission_progress.borrow().rules;
+        let active_rules = self.node.progress.admission.borrow().rules;
         if matches!(self.principal, Principal::Member(_))
             && let Some(rules) = active_rules.filter(|it| it.has(Capability::OrderedStreams))
             && !caller_rules.is_some_and(|it| it.includes(rules))
@@ -222,7 +222,7 @@ impl Access {
         &self,
         read: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
-        let accepted_trade_count = self.node.admission_progress.borrow().accepted_trade_count;
+        let accepted_trade_count = self.node.progress.admission.borrow().accepted_trade_count;
         let node = self.node.clone();
         let delay = async move { node.read_pacer.wait_for_budget(accepted_trade_count).await };
         self.run_read_after(delay, read).await

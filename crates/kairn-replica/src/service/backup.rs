@@ -44,7 +44,7 @@ async fn answer_request(access: &Access, request: BackupRequest) -> Result<Vec<u
         }
         BackupRequest::ReadLog { snapshot_index, range } => {
             node.snapshots.extend_retention(snapshot_index);
-            let end = range.end.min(node.admission_progress.borrow().index + 1);
+            let end = range.end.min(node.progress.admission.borrow().index + 1);
             if range.start >= end {
                 return Err(to_invalid_argument(format!("log range {range:?} is not committed")));
             }

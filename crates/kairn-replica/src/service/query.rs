@@ -57,10 +57,10 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         }
         Query::CloseTimeline { batch_id } => timings::get_timeline(access, batch_id)?,
         Query::ReportVerifications { ages_us } => timings::add_report(access, &ages_us)?,
-        Query::ScheduleSlip => Answer::ScheduleSlip(access.node.slip.lock().get_total()),
+        Query::ScheduleSlip => Answer::ScheduleSlip(access.node.telemetry.slip.lock().get_total()),
         Query::Usage { start_ms, end_ms } => timings::list_usage(access, start_ms..end_ms)?,
         Query::TradeSequence => Answer::TradeSequence(get_trade_sequence(access).await?),
-        Query::Calendar => Answer::Calendar(access.node.business_clock.lock().to_view()),
+        Query::Calendar => Answer::Calendar(access.node.progress.business_clock.lock().to_view()),
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
             let mut problems = crate::monitoring::update_problems(&access.node);
@@ -207,7 +207,7 @@ async fn get_identity(access: &Access) -> Result<Identity, Status> {
         let admission = node.admission.lock();
         let (next_sequence, chain) = (admission.get_next_sequence(principal), admission.chain());
         // `Admission` publishes its index before it unlocks, so this one covers `next_sequence`.
-        let log_index = log_index.max(node.admission_progress.borrow().index);
+        let log_index = log_index.max(node.progress.admission.borrow().index);
         Identity {
             principal,
             next_sequence,

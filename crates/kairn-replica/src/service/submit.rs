@@ -26,7 +26,7 @@ impl Submitter for Access {
     }
 
     fn watch_serving(&self) -> watch::Receiver<bool> {
-        self.node.is_serving.subscribe()
+        self.node.health.is_serving.subscribe()
     }
 
     fn check_current(&self) -> Result<IntakeConditions, Status> {

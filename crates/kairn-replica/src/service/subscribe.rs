@@ -41,7 +41,7 @@ pub(super) fn open_stream(
 ) -> Result<ResponseStream<EventPage>, Status> {
     access.check_readable(stream)?;
     access.check_current()?;
-    let urgent_index = access.node.urgent_index.subscribe();
+    let urgent_index = access.node.progress.urgent_index.subscribe();
     let own_commands = access.node.relay.watch_flushes(stream);
     let subscription = Subscription {
         access: Arc::new(access),

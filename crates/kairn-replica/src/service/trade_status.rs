@@ -25,7 +25,7 @@ pub(super) async fn find_trade_status(
     // A trade that leaves `Admission` meanwhile is in `Settlement` once that has applied the same entry.
     let read_admission = move |node: &Node| {
         let admission = node.admission.lock();
-        (admission.owns_trade(number), node.admission_progress.borrow().index)
+        (admission.owns_trade(number), node.progress.admission.borrow().index)
     };
     let (is_unmatched, index) = access.run_read(read_admission).await;
     if !is_unmatched {

@@ -179,9 +179,9 @@ pub(crate) async fn download_snapshot(
     verify_snapshot(&snapshot, &state, node.network_id)?;
     // An installation keeps the local history chunks, which are wrong if a restore abandoned them.
     // An epoch's leader commits entries before its `BeginEpoch`, and only their term shows that epoch.
-    let own_epoch = node.pipeline.borrow().history_epoch;
+    let own_epoch = node.progress.pipeline.borrow().history_epoch;
     let own_epoch = own_epoch.max(HistoryEpochId(applied_term.map_or(0, compute_epoch)));
-    let own_index = node.admission_progress.borrow().index;
+    let own_index = node.progress.admission.borrow().index;
     // It also commits the previous leader's last entries, whose term is of the previous epoch.
     let mut own_epochs = commit_epoch.filter(|it| *it > own_epoch).into_iter().chain([own_epoch]);
     ensure!(

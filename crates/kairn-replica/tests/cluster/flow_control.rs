@@ -250,7 +250,7 @@ async fn stalled_follower_stops_serving_and_delays_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
+async fn flood_leaves_capacity_for_other_members_until_the_batch_closes() {
     let mut fixture = Fixture::start().await;
     limit_batch_to_groups(&fixture, 20).await;
     let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };

@@ -154,10 +154,10 @@ impl Fault<'_> {
         replicas: &[ReplicaId],
         expected_exit: Option<ExitCause>,
     ) -> Option<Claim<'_>> {
-        let has_room = self.state.borrow().damaged_replicas.len() < self.get_max_minority();
+        let has_capacity = self.state.borrow().damaged_replicas.len() < self.get_max_minority();
         let claim = replicas
             .iter()
-            .filter(|_| has_room)
+            .filter(|_| has_capacity)
             .find_map(|it| self.claim_replica(*it, expected_exit))?;
         self.state.borrow_mut().damaged_replicas.insert(claim.replica);
         Some(claim)

@@ -47,13 +47,13 @@ impl Roster {
         match (role, event) {
             (_, PeerEvent::Connected) if !is_waiting => bail!("the run has started"),
             (Role::Follower { id }, PeerEvent::Connected) => {
-                let has_room = self.followers.len() < self.size.follower_count;
-                ensure!(has_room && !self.followers.contains_key(&id), "{role} is unexpected");
+                let has_capacity = self.followers.len() < self.size.follower_count;
+                ensure!(has_capacity && !self.followers.contains_key(&id), "{role} is unexpected");
                 self.followers.insert(id, (token, 0));
             }
             (Role::Gateway { id }, PeerEvent::Connected) => {
-                let has_room = self.gateways.len() < self.size.gateway_count;
-                ensure!(has_room && self.gateways.insert(id), "{role} is unexpected");
+                let has_capacity = self.gateways.len() < self.size.gateway_count;
+                ensure!(has_capacity && self.gateways.insert(id), "{role} is unexpected");
             }
             (Role::Member { .. }, PeerEvent::Connected) => {
                 ensure!(self.size.gateway_count == 0, "{role} must connect to its gateway")

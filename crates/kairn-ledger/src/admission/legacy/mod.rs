@@ -6,11 +6,12 @@ mod marked_ids;
 mod migration;
 mod refused_groups;
 mod row_rules;
+mod stored_acks;
 mod trades;
 
 use std::{io, sync::Arc};
 
-pub(super) use self::{exposure::Exposure, trades::StoredAcks};
+pub(super) use self::{exposure::Exposure, stored_acks::StoredAcks};
 use self::{marked_ids::MarkedIds, refused_groups::RefusedGroups};
 use crate::snapshot::Sections;
 

@@ -7,13 +7,13 @@ use kairn_protocol::{
     AgreementMode, Capability, MemberId, Outcome, PERMANENT_DATE, Principal, Receipt, Refusal,
     TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRejection,
 };
-use serde::{Deserialize, Serialize};
 
 use super::{
     exposure::Exposure,
     marked_ids::MarkedIds,
     refused_groups::OrderedGroup,
     row_rules::{RowRules, RowVerdict},
+    stored_acks::{StoredAcks, StoredRow},
 };
 use crate::{
     Directory,
@@ -26,36 +26,6 @@ use crate::{
     index_keys::is_party,
     prepare::{Payload, PreparedCommand, PreparedGroup, PreparedRow},
 };
-
-/// [`TradeAcks`] in at most one byte a row. The numbers of duplicates are left out, because the
-/// index gives them again when the group is repeated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(in crate::admission) struct StoredAcks {
-    first_number: TradeNumber,
-    /// Absent if every row was accepted.
-    rows: Option<Arc<[StoredRow]>>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum StoredRow {
-    Accepted,
-    Duplicate,
-    Rejected(TradeRejection),
-}
-
-impl StoredAcks {
-    pub fn new(acks: &TradeAcks) -> Self {
-        let rows = acks.iter().map(|ack| match ack {
-            TradeAck::Accepted(_) => StoredRow::Accepted,
-            TradeAck::Duplicate(_) => StoredRow::Duplicate,
-            TradeAck::Rejected(rejection) => StoredRow::Rejected(rejection),
-        });
-        Self {
-            first_number: acks.first_number,
-            rows: (!acks.exceptions.is_empty()).then(|| rows.collect()),
-        }
-    }
-}
 
 impl Admission {
     /// Returns why a new, authentic command cannot be taken now.

@@ -6,37 +6,18 @@ use std::{
 };
 
 use kairn_protocol::{AssetId, BatchId, BatchResult, Digest, HolderRecord, MemberId, TradeDate};
-use serde::{Deserialize, Serialize};
 
-use super::{CurrentSettlement, book::PendingCopy};
+use super::{
+    CurrentSettlement,
+    book::PendingCopy,
+    holder_state::{DueRecord, HolderState},
+};
 use crate::{member_table::iter_member_ids, settlement::asset_map::AssetMap};
 
 /// [`HolderCopy::iter_records`] builds the records of about this many balances and trades at a time.
 const MAX_PASS_ITEMS: usize = 4 << 20;
 /// For more assets than this, a copy shares the register, which the next `Settle` must then copy.
 const MAX_COPIED_ASSETS: usize = 1024;
-
-/// A deposit, or with a negative amount a withdrawal.
-type Movement = (MemberId, AssetId, i128);
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct HolderState {
-    /// The business date of the last settled batch, and whether that batch was recorded as the date's last.
-    settled_day: Option<(TradeDate, bool)>,
-    /// The movements that the statements of the last settled batch lack, except `later_movements`.
-    movements: Vec<Movement>,
-    /// Those since funding closed on the batch that has yet to settle.
-    later_movements: Vec<Movement>,
-    /// The assets whose issuers have requested a record after each unsettled batch.
-    requests: BTreeMap<BatchId, BTreeSet<AssetId>>,
-}
-
-/// The record that the last entry has made due.
-#[derive(Clone, Debug)]
-pub(super) enum DueRecord {
-    EndOfDay,
-    Requested(BTreeSet<AssetId>),
-}
 
 /// The holders of some or all assets after one batch. Taking it is quick, and reading it may take seconds.
 #[derive(Debug)]

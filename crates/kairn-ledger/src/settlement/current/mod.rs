@@ -8,6 +8,7 @@ mod commands;
 mod defaults;
 mod freeze;
 mod funding;
+mod holder_state;
 mod holders;
 mod member;
 mod open_batch;
@@ -34,7 +35,7 @@ pub(super) use self::snapshot::CurrentSnapshot;
 use self::{
     book::Book,
     closed_batch::{ClosedBatch, Preparation},
-    holders::{DueRecord, HolderState},
+    holder_state::{DueRecord, HolderState},
     member::Member,
     open_batch::OpenBatch,
 };

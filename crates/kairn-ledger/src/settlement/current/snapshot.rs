@@ -9,7 +9,7 @@ use std::{
 use kairn_protocol::{CertificateChain, Outcome, Principal, TradeKey};
 
 use super::{
-    CurrentSettlement, book::BookSnapshot, holders::HolderState, member::Member,
+    CurrentSettlement, book::BookSnapshot, holder_state::HolderState, member::Member,
     open_batch::OpenBatch,
 };
 use crate::{

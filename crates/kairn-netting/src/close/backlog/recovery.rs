@@ -12,8 +12,8 @@ use super::{Backlog, Entry, NO_DEBIT};
 use crate::{
     Parallelism,
     close::{
-        Blocker, EligibleTrade, FrozenBatch, Funding, edges::CashEdges, frozen::iter_members,
-        record::Record,
+        Blocker, EligibleTrade, FrozenBatch, edges::CashEdges, frozen::iter_members,
+        inputs::Funding, record::Record,
     },
     cover::get_capped_cover,
 };

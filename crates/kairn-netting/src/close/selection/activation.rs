@@ -10,9 +10,9 @@ use kairn_protocol::{MemberId, limits::MAX_AMOUNT};
 use super::{
     Context,
     context::Role,
-    shard_state::State,
+    shard_state::{State, convert_to_limit},
     slots::{ItemId, SlotId},
-    solver::{PREFETCH_DISTANCE, QueuedTrade, Solver, convert_to_limit},
+    solver::{PREFETCH_DISTANCE, QueuedTrade, Solver},
 };
 use crate::{
     Parallelism,

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use super::{
-    shard_state::State,
+    shard_state::{State, convert_to_limit},
     slots::{BlockedItem, ItemId, SlotId, SlotLists},
-    solver::{Solver, convert_to_limit, get_blocker, get_credit_slots},
+    solver::{Solver, get_blocker, get_credit_slots},
 };
 use crate::close::{
     Blocker,

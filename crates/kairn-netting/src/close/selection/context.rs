@@ -2,10 +2,13 @@
 
 use kairn_protocol::MemberId;
 
-use crate::Cover;
+use crate::{
+    Cover,
+    close::inputs::{Funding, OVERDUE_BATCHES},
+};
 
 use crate::close::{
-    Backlog, Blocker, FrozenBatch, Funding, OVERDUE_BATCHES,
+    Backlog, Blocker, FrozenBatch,
     exclusion::ExclusionResult,
     frozen::{Item, iter_members},
     record::convert_to_age,

@@ -7,9 +7,9 @@ use kairn_protocol::MemberId;
 
 use super::{
     Context, ShardState,
-    shard_state::State,
+    shard_state::{State, UNLIMITED_SLACK},
     slots::ItemId,
-    solver::{Solver, UNLIMITED_SLACK, get_cash_slot, get_debit_slot},
+    solver::{Solver, get_cash_slot, get_debit_slot},
 };
 use crate::{
     Parallelism,

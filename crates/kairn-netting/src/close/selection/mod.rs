@@ -39,12 +39,14 @@ use overdue::Reservations;
 pub(super) use shard_state::ShardState;
 use shard_state::State;
 use slots::{BlockedItem, ItemId, Slot, SlotId};
-use solver::{Solver, UNLIMITED_SLACK, get_cash_slot};
+use solver::{Solver, get_cash_slot};
 
+use self::shard_state::UNLIMITED_SLACK;
 use super::{
-    Blocker, Step, Work,
+    Blocker, Work,
     backlog::{SweepCursor, UNBLOCKED},
     frozen::iter_members,
+    inputs::Step,
 };
 use crate::Parallelism;
 

@@ -13,12 +13,9 @@ use kairn_protocol::MemberId;
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    shard_state::State,
+    shard_state::{State, UNLIMITED_SLACK, convert_to_limit},
     slots::{ItemId, SlotId},
-    solver::{
-        Solver, UNLIMITED_SLACK, convert_to_limit, get_blocker, get_cash_slot, get_credit_slots,
-        get_debit,
-    },
+    solver::{Solver, get_blocker, get_cash_slot, get_credit_slots, get_debit},
 };
 use crate::{
     close::{Blocker, frozen::Item},

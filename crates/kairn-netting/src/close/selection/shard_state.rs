@@ -4,19 +4,15 @@ use hashbrown::HashMap;
 use itertools::Itertools;
 use kairn_protocol::{AssetId, MemberId, limits::MAX_AMOUNT, prefetch_line};
 
-use super::{
-    slots::{Slot, SlotTable},
-    solver::convert_to_limit,
-};
+use super::slots::{Slot, SlotTable};
 use crate::{
     Cover,
     close::{
         Backlog, Blocker, FrozenBatch, InvalidDecision, Net,
         backlog::{BacklogShard, UNBLOCKED},
-        decision::ShardDecision,
+        decision::{ShardDecision, check_net},
         frozen::{FrozenShard, Item, SlotKey},
         record::get_instrument,
-        result::check_net,
     },
     cover::get_capped_cover,
     grouping::Grouped,
@@ -286,4 +282,13 @@ impl<'a> ShardState<'a> {
         nets.truncate(count);
         Ok(nets)
     }
+}
+
+/// The slack of cash while a shard is resolved alone. No sum of amounts comes near it.
+pub(super) const UNLIMITED_SLACK: i128 = 1 << 120;
+
+/// Returns `slack` as a limit on debits.
+#[inline]
+pub(super) fn convert_to_limit(slack: i128) -> u64 {
+    slack.clamp(0, MAX_AMOUNT.into()) as u64
 }

@@ -6,7 +6,7 @@ use kairn_protocol::{MemberId, limits::MAX_AMOUNT, prefetch_line};
 
 use super::{
     Context, ShardState,
-    shard_state::State,
+    shard_state::{State, UNLIMITED_SLACK},
     slots::{BlockedItem, ItemId, Slot, SlotId, SlotLists, SlotTable},
 };
 use crate::close::{
@@ -17,8 +17,6 @@ use crate::close::{
 
 /// A scan of a queue prefetches the trade this many entries ahead.
 pub(super) const PREFETCH_DISTANCE: usize = 6;
-/// The slack of cash while a shard is resolved alone. No sum of amounts comes near it.
-pub(super) const UNLIMITED_SLACK: i128 = 1 << 120;
 
 /// Works either on one shard, with unlimited cash, or on all shards and the real cash.
 pub(super) struct Solver<'s, 'a> {
@@ -73,12 +71,6 @@ pub(super) fn get_blocker(slot: SlotId) -> Blocker {
 #[inline]
 pub(super) fn get_debit(slot: SlotId, item: &Item) -> u64 {
     get_blocker(slot).get_debit(item.quantity, item.amount)
-}
-
-/// Returns `slack` as a limit on debits.
-#[inline]
-pub(super) fn convert_to_limit(slack: i128) -> u64 {
-    slack.clamp(0, MAX_AMOUNT.into()) as u64
 }
 
 impl<'s, 'a> Solver<'s, 'a> {

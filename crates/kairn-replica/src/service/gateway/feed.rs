@@ -138,7 +138,7 @@ async fn open_subscription(
         };
         let through_index = page.through_index;
         let after_index = std::mem::replace(cursor, through_index);
-        let (nonce, history_epoch) = (grant.nonce, node.pipeline.borrow().history_epoch);
+        let (nonce, history_epoch) = (grant.nonce, node.progress.pipeline.borrow().history_epoch);
         let context =
             SealContext::Page { nonce, stream, after_index, through_index, history_epoch };
         let sealed_frames = key.seal_message(context, page.frames.into());

@@ -75,8 +75,8 @@ pub(super) fn open_link(
     let (ping_sender, ping_us) = watch::channel(0);
     let mut directory = node.relay.directory.subscribe();
     directory.mark_changed();
-    let (status, is_serving) = (node.consensus.watch_status(), node.is_serving.subscribe());
-    let urgent_index = node.urgent_index.subscribe();
+    let (status, is_serving) = (node.consensus.watch_status(), node.health.is_serving.subscribe());
+    let urgent_index = node.progress.urgent_index.subscribe();
     let receiver = AbortOnDropHandle::new(tokio::spawn(async move {
         while let Some(request) = requests.message().await?
             && node.directory.read().get_key(Principal::Gateway(gateway)) == Some(key)
@@ -133,7 +133,7 @@ fn handle_request(
             node.relay.links.lock().entry(gateway).and_modify(|link| link.hop_stats = stats);
         }
         Some(Body::Usage(usage)) if usage.len() <= MAX_STATUS_BYTES => {
-            node.gateway_usage.add_sample(gateway, &usage, &node.get_directory());
+            node.telemetry.gateway_usage.add_sample(gateway, &usage, &node.get_directory());
         }
         _ => {}
     }
@@ -198,7 +198,7 @@ impl Link {
 
     fn seal_replies(&self, replies: Vec<RelayedReply>) -> LinkUpdate {
         let node = &self.access.node;
-        let history_epoch = node.pipeline.borrow().history_epoch;
+        let history_epoch = node.progress.pipeline.borrow().history_epoch;
         let sealed = replies.into_iter().filter_map(|reply| {
             let RelayedReply { key, member_key, outcome, summary } = reply;
             let context = SealContext::Reply { command: key.command, history_epoch };

@@ -67,7 +67,7 @@ async fn read_latest(access: &Access, asset: AssetId) -> Result<Option<HolderRec
             Err(closed_batch) => closed_batch
                 .ok_or_else(|| to_invalid_argument("no batch has settled under rules 6 yet"))?,
         };
-        let mut progress = access.node.settlement_progress.subscribe();
+        let mut progress = access.node.progress.settlement.subscribe();
         let settled = progress.wait_for(|_| access.node.history.get_sealed_batch() >= closed_batch);
         if tokio::time::timeout(SETTLE_TIMEOUT, settled).await.is_err() {
             return Err(to_unavailable(format!(

@@ -38,7 +38,7 @@ pub(super) async fn get_supply(access: &Access) -> Result<Answer, Status> {
     let read_supply = move |node: &Node| {
         // `Settlement` publishes its index before it unlocks.
         let settlement = node.settlement.lock();
-        let log_index = node.settlement_progress.borrow().index;
+        let log_index = node.progress.settlement.borrow().index;
         let assets = (0..node.get_directory().asset_count() as u32).map(AssetId);
         let supplies =
             assets.map(|asset| AssetAmount { asset, amount: settlement.get_supply(asset) });

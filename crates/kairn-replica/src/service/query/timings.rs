@@ -14,7 +14,7 @@ use crate::{
 
 pub(super) fn get_timeline(access: &Access, batch_id: BatchId) -> Result<Answer, Status> {
     access.check_current()?;
-    let timeline = access.node.timelines.get_timeline(batch_id, access.node.id);
+    let timeline = access.node.telemetry.timelines.get_timeline(batch_id, access.node.id);
     Ok(Answer::CloseTimeline(timeline.map(|timeline| {
         let members = timeline.members.filter(|_| access.may_read_reports());
         Box::new(CloseTimeline { members, ..timeline })
@@ -29,7 +29,7 @@ pub(super) fn add_report(access: &Access, ages_us: &[(BatchId, u64)]) -> Result<
         let message = format!("ages_us has more than {MAX_REPORTED_BATCHES} items");
         return Err(to_invalid_argument(message));
     }
-    access.node.timelines.add_report(member, ages_us);
+    access.node.telemetry.timelines.add_report(member, ages_us);
     Ok(Answer::ReportVerifications)
 }
 
@@ -38,14 +38,14 @@ pub(super) fn list_usage(access: &Access, period_ms: Range<u64>) -> Result<Answe
         return Err(Status::permission_denied("only the operator and auditors may read the usage"));
     }
     let node = &access.node;
-    let usage = node.usage.lock().measure_period(period_ms.clone());
+    let usage = node.telemetry.usage.lock().measure_period(period_ms.clone());
     let hop_stats = encode(&get_hop_stats(node));
     let mut nodes = vec![NodeUsage { node: Principal::Replica(node.id), usage, hop_stats }];
     for gateway in node.get_directory().list_gateways() {
         let hop_stats = node.relay.links.lock().get(&gateway.id).map(|it| encode(&it.hop_stats));
         nodes.push(NodeUsage {
             node: Principal::Gateway(gateway.id),
-            usage: node.gateway_usage.measure_period(gateway.id, period_ms.clone()),
+            usage: node.telemetry.gateway_usage.measure_period(gateway.id, period_ms.clone()),
             hop_stats: hop_stats.unwrap_or_default(),
         });
     }

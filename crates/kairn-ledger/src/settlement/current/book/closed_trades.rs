@@ -7,45 +7,15 @@ use std::sync::Arc;
 
 use kairn_netting::{
     Parallelism,
-    close::{Close, FrozenBatch, TradeChange, get_shard},
+    close::{Close, TradeChange},
 };
 use kairn_protocol::{AssetId, MemberId, TradeNumber};
 
-use super::{BatchTrades, Book, TermsFlag};
+use super::{
+    BatchTrades, Book, TermsFlag,
+    closed_state::{ClosedTrades, UnappliedChanges},
+};
 use crate::book_change::SubmittedTrade;
-
-#[derive(Clone, Debug)]
-pub(super) struct ClosedTrades {
-    /// It still lists the trades that the close rolls.
-    trades: BatchTrades,
-    close: Arc<Close>,
-    parallelism: Parallelism,
-    unapplied: Option<UnappliedChanges>,
-}
-
-/// What the backlog does not have yet.
-#[derive(Clone, Debug)]
-struct UnappliedChanges {
-    batch: Arc<FrozenBatch>,
-    /// The covers that changed after the close. `None` stands for all assets of the member.
-    cover_changes: Vec<(MemberId, Option<AssetId>)>,
-}
-
-impl ClosedTrades {
-    /// Returns whether the trade joined this batch, and settles in it.
-    pub fn is_settling(&self, number: TradeNumber) -> bool {
-        self.trades.find_locator(number).is_some_and(|locator| {
-            let shard = get_shard(locator.to_search_key(number).instrument);
-            self.close.shards[shard].find_change(number).is_none()
-        })
-    }
-
-    /// Returns the buyer and the seller of a trade that was in the batch, or that the close changed.
-    pub fn find_parties(&self, number: TradeNumber) -> Option<[MemberId; 2]> {
-        let parties = self.trades.find_locator(number).map(|it| [it.buyer, it.seller]);
-        parties.or_else(|| self.close.find_change(number).map(|it| [it.buyer, it.seller]))
-    }
-}
 
 impl Book {
     /// Records `close`, which must be that of the oldest frozen batch.

@@ -5,7 +5,10 @@ use kairn_protocol::{
     TradeNumber,
 };
 
-use super::{Book, NO_AGE, ParkedTrade};
+use super::{
+    Book,
+    parked_trade::{NO_AGE, ParkedTrade},
+};
 use crate::{
     book_change::{BookChange, PartyInstruction, SubmittedTrade},
     settlement::recording::Notices,

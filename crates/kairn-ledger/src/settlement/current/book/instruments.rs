@@ -4,27 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_netting::close::get_shard;
 use kairn_protocol::{AssetId, BatchId, Event, InstrumentStatus};
-use serde::{Deserialize, Serialize};
 
 use super::{Book, ParkingCause};
 use crate::settlement::recording::Notices;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Instruments {
-    /// By asset, up to the highest one whose status was ever set. It includes the retired ones.
-    is_blocked: Vec<bool>,
-    /// The blocked instruments that may still have trades in the backlog, each with its first blocked batch.
-    pending_withdrawals: BTreeMap<AssetId, BatchId>,
-    /// The retired instruments whose trades are not cancelled yet, each with its first retired batch.
-    pending_cancellations: BTreeMap<AssetId, BatchId>,
-}
-
-impl Instruments {
-    #[inline]
-    pub fn is_blocked(&self, asset: AssetId) -> bool {
-        self.is_blocked.get(asset.to_index()) == Some(&true)
-    }
-}
 
 /// Removes and returns the instruments for which no earlier batch is in flight.
 fn take_due_assets(

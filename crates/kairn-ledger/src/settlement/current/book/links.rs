@@ -1,43 +1,9 @@
 //! `after`: a successor waits until its predecessor has settled, and is cancelled with it.
 
-use std::io;
-
 use kairn_protocol::{Event, RequestVersion, TradeDate, TradeInstruction, TradeNumber};
 
-use super::{Book, ParkedTrade, terms::TermsFlag};
-use crate::{
-    settlement::recording::Notices,
-    snapshot::{SnapshotReader, SnapshotWriter},
-    trade_map::TradeMap,
-};
-
-/// Both maps are by submitted trade. A child counts as its root.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Links {
-    /// The successors of each pending predecessor. Some may have been split or cancelled since.
-    successors: TradeMap<Vec<TradeNumber>>,
-    /// The cancelled trades that `after` can still name, each with an upper bound of its trade date.
-    cancelled: TradeMap<TradeDate>,
-    /// The latest trade date of any accepted trade.
-    latest_trade_date: TradeDate,
-    /// No date of `cancelled` is below this.
-    index_floor: TradeDate,
-}
-
-impl Links {
-    pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
-        writer.write_value(&(self.latest_trade_date, self.index_floor))?;
-        self.successors.write_pages(writer)?;
-        self.cancelled.write_pages(writer)
-    }
-
-    pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
-        let (latest_trade_date, index_floor) = reader.read_value()?;
-        let (successors, cancelled) =
-            (TradeMap::read_pages(reader)?, TradeMap::read_pages(reader)?);
-        Ok(Self { successors, cancelled, latest_trade_date, index_floor })
-    }
-}
+use super::{Book, parked_trade::ParkedTrade, terms::TermsFlag};
+use crate::{settlement::recording::Notices, trade_map::TradeMap};
 
 impl Book {
     /// Must be called for each accepted trade.

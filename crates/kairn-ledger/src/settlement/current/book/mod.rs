@@ -2,16 +2,23 @@
 //! batch, the backlog or the closed batch.
 
 mod batch_trades;
+mod closed_state;
 mod closed_trades;
 mod dated_trades;
+mod default_state;
 mod defaults;
 mod instructions;
+mod instrument_state;
 mod instruments;
+mod link_table;
 mod links;
 mod opening;
+mod parked_trade;
 mod pending_copy;
 mod phases;
+mod schedule;
 mod snapshot;
+mod split_table;
 mod splits;
 mod terms;
 
@@ -19,7 +26,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kairn_netting::close::{Backlog, Collector, EligibleTrade, FrozenBatch, SlotCache};
 use kairn_protocol::{BatchId, MemberBacklog, MemberId, OptionalTerms, Trade, TradeNumber};
-use serde::{Deserialize, Serialize};
 
 pub(super) use self::{
     batch_trades::{BatchTrades, ParkingCause},
@@ -27,12 +33,13 @@ pub(super) use self::{
     snapshot::BookSnapshot,
 };
 use self::{
-    closed_trades::ClosedTrades,
-    defaults::Defaults,
-    instruments::Instruments,
-    links::Links,
-    opening::Schedule,
-    splits::Splits,
+    closed_state::ClosedTrades,
+    default_state::Defaults,
+    instrument_state::Instruments,
+    link_table::Links,
+    parked_trade::{NO_AGE, ParkedTrade},
+    schedule::Schedule,
+    split_table::Splits,
     terms::{TermsFlag, TermsTable},
 };
 use crate::{
@@ -41,26 +48,6 @@ use crate::{
     settlement::exported_state::ExportedTrade,
     trade_map::TradeMap,
 };
-
-/// The age of a trade that has been in no batch. The batch that freezes it replaces this.
-const NO_AGE: BatchId = EligibleTrade::MAX_AGE;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct ParkedTrade {
-    submitted: SubmittedTrade,
-    age: BatchId,
-    is_unmatched: bool,
-}
-
-impl From<EligibleTrade> for ParkedTrade {
-    fn from(EligibleTrade { trade, age, is_submitted_by_buyer }: EligibleTrade) -> Self {
-        Self {
-            submitted: SubmittedTrade { trade, is_submitted_by_buyer },
-            age,
-            is_unmatched: false,
-        }
-    }
-}
 
 #[derive(Debug)]
 pub(super) struct Book {

@@ -1,60 +1,20 @@
 //! Keeps trades out of batches until their date opens, and then moves them all into one.
 
-use std::io;
-
 use kairn_netting::{Parallelism, close::EligibleTrade};
 use kairn_protocol::{BatchId, Trade, TradeDate, TradeNumber};
 
 use super::{
-    Book, NO_AGE, ParkedTrade, ParkingCause,
+    Book, ParkingCause,
     batch_trades::TradeLocator,
-    dated_trades::{DatedTrade, DatedTrades, DuePages},
+    dated_trades::{DatedTrade, DuePages},
+    parked_trade::{NO_AGE, ParkedTrade},
     terms::TermsFlag,
 };
-use crate::{
-    book_change::SubmittedTrade,
-    snapshot::{SnapshotReader, SnapshotWriter},
-    trade_map::TradeMap,
-};
+use crate::{book_change::SubmittedTrade, trade_map::TradeMap};
 
 /// The opening has at most this many tasks, because each has a table of all pairs of members.
 const MAX_TASK_COUNT: usize = 32;
 const MIN_TASK_TRADES: usize = 100_000;
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Schedule {
-    /// The latest settlement date that is due.
-    pub due_date: TradeDate,
-    /// Whether no trade may join the collecting batch.
-    pub is_closed: bool,
-    /// The trades whose cause is `NotDue` or `NetworkClosed`.
-    pub trades: DatedTrades,
-    /// Those of `trades` that have been in a batch.
-    ages: TradeMap<BatchId>,
-}
-
-impl Schedule {
-    pub fn count_due_trades(&self) -> usize {
-        if self.is_closed { 0 } else { self.trades.count_due_trades(self.due_date) }
-    }
-
-    /// Returns the number of trades of the earliest date that has any.
-    pub fn count_next_trades(&self) -> usize {
-        self.trades.find_first_date().map_or(0, |date| self.trades.count_due_trades(date))
-    }
-
-    pub fn write_snapshot(&self, writer: &mut SnapshotWriter) -> io::Result<()> {
-        writer.write_value(&(self.due_date, self.is_closed))?;
-        self.trades.write_snapshot(writer)?;
-        self.ages.write_pages(writer)
-    }
-
-    pub fn read_snapshot(reader: &mut SnapshotReader) -> io::Result<Self> {
-        let (due_date, is_closed) = reader.read_value()?;
-        let trades = DatedTrades::read_snapshot(reader)?;
-        Ok(Self { due_date, is_closed, trades, ages: TradeMap::read_pages(reader)? })
-    }
-}
 
 /// The due trades of one range of numbers, in ascending order.
 #[derive(Default)]

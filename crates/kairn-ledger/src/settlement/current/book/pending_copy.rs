@@ -6,8 +6,8 @@ use kairn_netting::close::SHARD_COUNT;
 use kairn_protocol::{AssetId, BatchId, PendingTransfer, Trade, TradeNumber};
 
 use super::{
-    Book, ParkedTrade, Splits, TermsTable, dated_trades::DatedTrades, instruments::list_shards,
-    terms::TermsFlag,
+    Book, Splits, TermsTable, dated_trades::DatedTrades, instruments::list_shards,
+    parked_trade::ParkedTrade, terms::TermsFlag,
 };
 use crate::trade_map::TradeMap;
 

@@ -9,7 +9,8 @@ use kairn_netting::{
 use kairn_protocol::{MemberId, TradeNumber, encode_into};
 
 use super::{
-    BatchTrades, Book, Defaults, Instruments, Links, ParkedTrade, Schedule, Splits, TermsTable,
+    BatchTrades, Book, Defaults, Instruments, Links, Schedule, Splits, TermsTable,
+    parked_trade::ParkedTrade,
 };
 use crate::{
     book_change::PartyRecords,
