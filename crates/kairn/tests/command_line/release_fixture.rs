@@ -1,4 +1,5 @@
-//! Opens what release 0.6.0 stored under rules 5. `scripts/create-release-fixture` describes each trade.
+//! Opens what release 0.6.0 stored under rules 5, and 0.7.0 under rules 6.
+//! `scripts/create-release-fixture` describes each trade.
 
 use std::fs;
 
@@ -11,6 +12,21 @@ const MATCHER: &str = "MTCHGB2L";
 const MEMBERS: [&str; 3] = [BUYER, SELLER, MATCHER];
 /// The buyer's trades that a quota keeps in its outbox, in their order.
 const BUYER_QUEUED_IDS: [&str; 4] = ["QUEUED-HELD-1", "QUEUED-HELD-2", "QUEUED-1", "QUEUED-2"];
+/// Only the fixture of 0.7.0 has these two members. They trade only with each other.
+const LENDER: &str = "LENDCHZZ";
+const BORROWER: &str = "BORRITMM";
+const BOND: &str = "DE0007164600";
+const RETIRED_ISIN: &str = "FR0000120271";
+
+/// The trades of a fixture's backup, as the audit counts them: a split trade is cancelled, and both are settled.
+struct BackupCounts {
+    accepted: u64,
+    settled: u64,
+    cancelled: u64,
+}
+
+const COUNTS_OF_0_6_0: BackupCounts = BackupCounts { accepted: 111, settled: 102, cancelled: 1 };
+const COUNTS_OF_0_7_0: BackupCounts = BackupCounts { accepted: 219, settled: 108, cancelled: 3 };
 
 fn read_json(workspace: &Workspace, name: &str) -> Value {
     serde_json::from_str(&workspace.read_file(name)).unwrap()
@@ -41,7 +57,11 @@ fn assert_starts_with(actual: &Value, recorded: &Value, path: &str) {
 }
 
 /// Starts the replica, and checks its state and history against the backup's summary.
-fn start_and_audit_replica(workspace: &mut Workspace, later_trade_count: u64) {
+fn start_and_audit_replica(
+    workspace: &mut Workspace,
+    counts: &BackupCounts,
+    later_trade_count: u64,
+) {
     let summary = read_json(workspace, "summary.json");
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
@@ -49,9 +69,9 @@ fn start_and_audit_replica(workspace: &mut Workspace, later_trade_count: u64) {
     let snapshot_index = status["snapshot_index"].as_u64().unwrap();
     assert!((1..summary["last_index"].as_u64().unwrap()).contains(&snapshot_index), "{status}");
     assert_eq!(status["settled_digest"], summary["settled_digest"]);
-    assert_eq!(status["accepted_trade_count"], 111 + later_trade_count);
+    assert_eq!(status["accepted_trade_count"], counts.accepted + later_trade_count);
     let audit = workspace.get_json("audit");
-    assert_eq!([&audit["settled"], &audit["cancelled"]], [102, 1]);
+    assert_eq!([&audit["settled"], &audit["cancelled"]], [counts.settled, counts.cancelled]);
     assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
 }
 
@@ -67,7 +87,7 @@ fn activate_rules(workspace: &mut Workspace) {
     }
 }
 
-/// Compares the member's pending trades, events and statement with the answers of 0.6.0. The batches before the
+/// Compares the member's pending trades, events and statement with the recorded answers. Batches before an
 /// activation have added to them, and had no member's answer.
 fn check_recorded_answers(workspace: &Workspace, bic: &str) {
     let read_answer = |query: &str| read_json(workspace, &format!("answers/{bic}-{query}.json"));
@@ -173,28 +193,79 @@ fn settle_all_trades(workspace: &Workspace) {
         workspace.wait_for_holding(bic, "EUR", "balance", cash);
         workspace.wait_for_holding(bic, ISIN, "balance", units);
     }
+}
+
+/// Ends each pending trade of [`LENDER`] and [`BORROWER`], and checks their final balances.
+fn settle_trades_with_optional_terms(workspace: &Workspace) {
+    assert_eq!(workspace.get_json(&format!("submit parked.csv --as {LENDER}"))["duplicate"], 100);
+    let lender_trades = [
+        ("DATED", "not_due"),
+        ("REPO-OPEN", "own_hold"),
+        ("REPO-CLOSE", "awaits_predecessor"),
+        ("PARTIAL·2", "own_securities"),
+    ];
+    wait_for_pending_trades(workspace, LENDER, &lender_trades);
+    workspace.expect_error(&format!("deposit {LENDER} {RETIRED_ISIN} 1"), 1, "retired");
+    workspace.get_text(&format!("release REPO-OPEN --as {LENDER}"));
+    workspace.get_text(&format!("deposit {LENDER} {BOND} 1200 --reference BONDS-2"));
+    for bic in [LENDER, BORROWER] {
+        workspace.get_text(&format!("cancel DATED --as {bic}"));
+    }
+    for (bic, cash, units) in [(LENDER, "4001", "95"), (BORROWER, "999", "2105")] {
+        wait_for_pending_trades(workspace, bic, &[]);
+        workspace.wait_for_holding(bic, "EUR", "balance", cash);
+        workspace.wait_for_holding(bic, BOND, "balance", units);
+    }
+}
+
+#[track_caller]
+fn check_final_audit(workspace: &Workspace, settled_count: u64, cancelled_count: u64) {
     let audit = workspace.wait_until("audit", |audit| audit["pending"] == 0);
-    assert_eq!([&audit["settled"], &audit["cancelled"]], [117, 2]);
+    assert_eq!([&audit["settled"], &audit["cancelled"]], [settled_count, cancelled_count]);
 }
 
 #[test]
 fn data_directories_of_0_6_0_open_whole() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
-    start_and_audit_replica(&mut workspace, 1);
+    start_and_audit_replica(&mut workspace, &COUNTS_OF_0_6_0, 1);
     activate_rules(&mut workspace);
-    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
-    assert_eq!(list_queued_ids(&workspace, BUYER), BUYER_QUEUED_IDS);
+    check_and_settle_data_directories(&workspace, &COUNTS_OF_0_6_0);
+    check_final_audit(&workspace, 117, 2);
+}
+
+#[test]
+fn data_directories_of_0_7_0_open_whole() {
+    let mut workspace = Workspace::unpack_fixture("release-0.7.0");
+    start_and_audit_replica(&mut workspace, &COUNTS_OF_0_7_0, 1);
+    MEMBERS.iter().chain(&[LENDER, BORROWER]).for_each(|bic| workspace.start_member(bic));
+    [LENDER, BORROWER].iter().for_each(|bic| check_recorded_answers(&workspace, bic));
+    let holders = workspace.get_json(&format!("holders {BOND} --batch 1 --as depository"));
+    assert_includes(&holders, &read_json(&workspace, "answers/holders.json"), "holders");
+    // The repeat must pay nothing.
+    workspace
+        .get_text(&format!("distribute {BOND} --event COUPON --batch 1 --rate 1 --as {LENDER}"));
+    check_and_settle_data_directories(&workspace, &COUNTS_OF_0_7_0);
+    settle_trades_with_optional_terms(&workspace);
+    check_final_audit(&workspace, 227, 5);
+}
+
+/// Expects the nodes of [`MEMBERS`] to run on the fixture's directories.
+fn check_and_settle_data_directories(workspace: &Workspace, counts: &BackupCounts) {
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(workspace, bic));
+    assert_eq!(list_queued_ids(workspace, BUYER), BUYER_QUEUED_IDS);
     workspace.get_text("operator parameters --max-pending-trades 1000");
     for bic in MEMBERS {
-        wait_for_condition("trades stay queued", || list_queued_ids(&workspace, bic).is_empty());
+        wait_for_condition("trades stay queued", || list_queued_ids(workspace, bic).is_empty());
     }
     // The ledger already had IN-FLIGHT, which was also in the matcher's outbox.
-    workspace.wait_until("status", |it| it["replicas"][0]["status"]["accepted_trade_count"] == 117);
+    workspace.wait_until("status", |it| {
+        it["replicas"][0]["status"]["accepted_trade_count"] == counts.accepted + 6
+    });
 
-    repeat_stored_requests(&workspace);
+    repeat_stored_requests(workspace);
     for bic in MEMBERS {
         for query in ["balances", "agreements"] {
-            let mut recorded = read_json(&workspace, &format!("answers/{bic}-{query}.json"));
+            let mut recorded = read_json(workspace, &format!("answers/{bic}-{query}.json"));
             recorded.as_object_mut().and_then(|fields| fields.remove("settled_batch"));
             assert_includes(&workspace.get_json(&format!("{query} --as {bic}")), &recorded, query);
         }
@@ -202,7 +273,7 @@ fn data_directories_of_0_6_0_open_whole() {
     let funding = workspace.wait_until(&format!("funding --as {SELLER}"), |_| true);
     assert_eq!(funding["node"]["is_funding_enabled"], false);
     workspace.get_text(&format!("funding resume --as {SELLER}"));
-    settle_all_trades(&workspace);
+    settle_all_trades(workspace);
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "42");
 }
 
@@ -212,13 +283,13 @@ fn restore_replica(workspace: &Workspace, backup: &str) {
     workspace.get_text(&format!("restore {backup} --config {config} --allow-lost-majority"));
 }
 
-/// Follows the runbooks "A ledger with earlier rules" and "After a loss of data".
+/// Follows the runbook "A ledger with earlier rules".
 #[test]
 fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
     let mut workspace = Workspace::unpack_fixture("release-0.6.0");
     workspace.get_text("backup backup --verify-only");
     restore_replica(&workspace, "backup");
-    start_and_audit_replica(&mut workspace, 0);
+    start_and_audit_replica(&mut workspace, &COUNTS_OF_0_6_0, 0);
     for bic in MEMBERS {
         workspace.get_text(&format!("operator suspend {bic}"));
         fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
@@ -235,10 +306,35 @@ fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
         workspace.get_text(&format!("operator reinstate {bic} --force"));
         workspace.start_member(bic);
     }
+    recover_and_settle(&workspace);
+    check_final_audit(&workspace, 117, 2);
+}
+
+#[test]
+fn a_backup_of_0_7_0_restores_with_its_log_suffix() {
+    let mut workspace = Workspace::unpack_fixture("release-0.7.0");
+    workspace.get_text("backup backup --verify-only");
+    restore_replica(&workspace, "backup");
+    start_and_audit_replica(&mut workspace, &COUNTS_OF_0_7_0, 0);
+    for bic in MEMBERS.iter().chain(&[LENDER, BORROWER]) {
+        fs::remove_dir_all(workspace.get_path(&format!("network/members/{bic}/data"))).unwrap();
+        workspace.start_member(bic);
+    }
+    for bic in [LENDER, BORROWER] {
+        check_recorded_answers(&workspace, bic);
+        workspace.get_text(&format!("funding resume --as {bic}"));
+    }
+    recover_and_settle(&workspace);
+    settle_trades_with_optional_terms(&workspace);
+    check_final_audit(&workspace, 227, 5);
+}
+
+/// Follows the runbook "After a loss of data", once the nodes of [`MEMBERS`] have rebuilt their books.
+fn recover_and_settle(workspace: &Workspace) {
     workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "withdrawals are blocked");
     workspace.get_text("operator allow-withdrawals");
-    MEMBERS.iter().for_each(|bic| check_recorded_answers(&workspace, bic));
-    repeat_stored_requests(&workspace);
+    MEMBERS.iter().for_each(|bic| check_recorded_answers(workspace, bic));
+    repeat_stored_requests(workspace);
     workspace.wait_for_holding(BUYER, "EUR", "balance", "8700");
     workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "0");
 
@@ -246,12 +342,12 @@ fn a_backup_of_0_6_0_restores_with_its_log_suffix() {
     workspace.get_text("operator parameters --max-pending-trades 1000");
     assert_eq!(workspace.submit_purchases(&BUYER_QUEUED_IDS)["accepted"], 4);
     assert_eq!(workspace.get_json(&format!("submit purchases.csv --as {SELLER}"))["duplicate"], 4);
-    let report = submit_matcher_purchases(&workspace, SELLER, &["IN-FLIGHT", "QUEUED-UNMATCHED"]);
+    let report = submit_matcher_purchases(workspace, SELLER, &["IN-FLIGHT", "QUEUED-UNMATCHED"]);
     assert_eq!(report["accepted"], 2);
-    assert_eq!(submit_matcher_purchases(&workspace, MATCHER, &["IN-FLIGHT"])["duplicate"], 1);
+    assert_eq!(submit_matcher_purchases(workspace, MATCHER, &["IN-FLIGHT"])["duplicate"], 1);
     for bic in MEMBERS {
         workspace.get_text(&format!("funding resume --as {bic}"));
     }
     workspace.get_text("operator resume");
-    settle_all_trades(&workspace);
+    settle_all_trades(workspace);
 }
