@@ -102,21 +102,22 @@ impl Backlog {
                 table.set_carried(index, false)
             });
         }
-        let is_final = |row: &&(_, _, TradeOutcome)| row.2.get_roll_reason().is_none();
-        let is_index_rebuilt =
-            2 * outcomes.earlier.iter().filter(is_final).count() > key_index.count_entries();
-        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
-            let table = self.get_table_mut(rows[0].0).expect("the table was located");
+        let is_final = |row: &&(_, TradeOutcome)| row.1.get_roll_reason().is_none();
+        let is_index_rebuilt = 2 * outcomes.earlier.values().flatten().filter(is_final).count()
+            > key_index.count_entries();
+        for (batch_id, rows) in &outcomes.earlier {
+            let table = self.get_table_mut(*batch_id).expect("the table was located");
             if !is_index_rebuilt {
-                let entries = rows.iter().filter(is_final).map(|row| table.compute_entry(row.1));
+                let entries =
+                    rows.iter().filter(is_final).map(|row| table.compute_entry(row.0 as usize));
                 key_index.update_all(entries, KeyIndex::remove);
             }
-            for (_, index, outcome) in rows {
-                table.set_outcome(*index, outcome.get_roll_reason());
+            for (index, outcome) in rows {
+                table.set_outcome(*index as usize, outcome.get_roll_reason());
             }
             table.compact();
             if table.pending_count() == 0 {
-                Arc::make_mut(&mut self.0).remove(&rows[0].0);
+                Arc::make_mut(&mut self.0).remove(batch_id);
             }
         }
         if is_index_rebuilt {

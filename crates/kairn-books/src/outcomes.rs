@@ -49,8 +49,9 @@ impl BatchTrades {
     /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
     /// The carried trades that the statement does not list have not changed, and are omitted.
     pub fn iter(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
-        let earlier = self.outcomes.earlier.iter().map(|(batch_id, index, outcome)| {
-            (self.backlog_rows[batch_id].get_trade(*index), *outcome)
+        let earlier = self.outcomes.earlier.iter().flat_map(|(batch_id, outcomes)| {
+            let rows = &self.backlog_rows[batch_id];
+            outcomes.iter().map(|(index, outcome)| (rows.get_trade(*index as usize), *outcome))
         });
         let mut rolled = self.outcomes.new_rolled.iter().peekable();
         earlier.chain((0..self.new_rows.row_count()).map(move |index| {
@@ -65,7 +66,20 @@ impl BatchTrades {
 /// that the work is proportional to the exceptions.
 #[derive(Default)]
 pub(crate) struct Outcomes {
-    /// The retried and cancelled trades, with the batch that acknowledged each.
-    pub(crate) earlier: Vec<(BatchId, usize, TradeOutcome)>,
+    /// The retried and cancelled trades, by the batch that acknowledged them, and then by ascending index. No list
+    /// is empty. After a long default there are millions, and one list of all would need fresh pages.
+    pub(crate) earlier: BTreeMap<BatchId, Vec<(u32, TradeOutcome)>>,
     pub(crate) new_rolled: Vec<(usize, RollReason)>,
+}
+
+impl Outcomes {
+    pub(crate) fn count_earlier(&self) -> usize {
+        self.earlier.values().map(Vec::len).sum()
+    }
+
+    /// Returns the outcome of the trade at `index` in the table of the earlier batch `batch_id`.
+    pub(crate) fn find_earlier(&self, batch_id: BatchId, index: usize) -> Option<TradeOutcome> {
+        let outcomes = self.earlier.get(&batch_id)?;
+        Some(outcomes[outcomes.binary_search_by_key(&index, |it| it.0 as usize).ok()?].1)
+    }
 }

@@ -24,8 +24,7 @@ impl Books {
         if let Some(observer) = observer {
             let VerifiedBatch { statement, outcomes, .. } = &verified;
             let (call, certified) = (&*self.frozen[0].call, &certified);
-            let batch_ids =
-                outcomes.earlier.chunk_by(|left, right| left.0 == right.0).map(|rows| rows[0].0);
+            let batch_ids = outcomes.earlier.keys().copied();
             let share_rows = |batch_id| Some((batch_id, self.get_table(batch_id)?.share_rows()));
             let trades = BatchTrades {
                 backlog_rows: batch_ids.filter_map(share_rows).collect(),

@@ -74,11 +74,12 @@ impl Books {
         &'a self,
         outcomes: &'a Outcomes,
     ) -> impl Iterator<Item = (&'a TradeTable, usize, TradeOutcome)> {
-        outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
-            let table = self.get_table(rows[0].0).expect("the table was located");
-            rows.iter().enumerate().map(move |(offset, &(_, index, outcome))| {
-                rows.get(offset + PREFETCH_DISTANCE).inspect(|later| table.prefetch_row(later.1));
-                (table, index, outcome)
+        outcomes.earlier.iter().flat_map(|(batch_id, rows)| {
+            let table = self.get_table(*batch_id).expect("the table was located");
+            rows.iter().enumerate().map(move |(offset, &(index, outcome))| {
+                rows.get(offset + PREFETCH_DISTANCE)
+                    .inspect(|later| table.prefetch_row(later.0 as usize));
+                (table, index as usize, outcome)
             })
         })
     }
@@ -190,7 +191,7 @@ impl Books {
         is_current: bool,
     ) -> Result<Outcomes, BooksError> {
         let mut rolled = merge_rolled(&statement.rolled).peekable();
-        let (call, retried_count) = (&batch.call, statement.retried.len());
+        let call = &batch.call;
         let withdrawn = get_carried(call).into_iter().flat_map(|carried| carried.withdrawn.iter());
         // A statement that arrived after the call may have ended a trade that the call lists.
         if let Some(carried) = get_carried(call) {
@@ -200,7 +201,7 @@ impl Books {
         }
         let (mut joined, mut withdrawn) = (call.retried.iter().peekable(), withdrawn.peekable());
         let mut outcomes = Outcomes::default();
-        outcomes.earlier.reserve(retried_count + statement.cancelled.len());
+        let mut tables = Vec::<(BatchId, Vec<_>)>::new();
         for location in self.locate_trades(statement.retried.iter()) {
             let TradeLocation { number, table, index } = location?;
             let is_in_batch = if is_current {
@@ -217,21 +218,26 @@ impl Books {
             let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
             let outcome =
                 roll.map_or(TradeOutcome::Settled, |(_, reason)| TradeOutcome::Rolled(reason));
-            outcomes.earlier.push((number.batch_id(), index, outcome));
+            match tables.last_mut().filter(|(batch_id, _)| *batch_id == number.batch_id()) {
+                Some((_, rows)) => rows.push((index as u32, outcome)),
+                None => tables.push((number.batch_id(), vec![(index as u32, outcome)])),
+            }
         }
+        outcomes.earlier = tables.into_iter().collect();
 
+        let mut cancelled = Vec::with_capacity(statement.cancelled.len());
         for location in self.locate_trades(statement.cancelled.iter()) {
             let TradeLocation { number, index, .. } = location?;
-            let retried = &outcomes.earlier[..retried_count];
-            let key = (number.batch_id(), index);
-            let is_retried = retried.binary_search_by_key(&key, |row| (row.0, row.1)).is_ok();
+            let is_retried = outcomes.find_earlier(number.batch_id(), index).is_some();
             if is_retried || number.batch_id() >= statement.batch_id {
                 return Err(BooksError::UnexpectedTrade(number));
             }
-            outcomes.earlier.push((number.batch_id(), index, TradeOutcome::Cancelled));
+            cancelled.push((number.batch_id(), index as u32));
         }
-        if !statement.cancelled.is_empty() {
-            outcomes.earlier.sort_by_key(|row| (row.0, row.1));
+        for same_table in cancelled.chunk_by(|left, right| left.0 == right.0) {
+            let rows = outcomes.earlier.entry(same_table[0].0).or_default();
+            rows.extend(same_table.iter().map(|(_, index)| (*index, TradeOutcome::Cancelled)));
+            rows.sort_by_key(|row| row.0);
         }
 
         let rolled: Vec<_> = rolled.collect();
@@ -302,12 +308,10 @@ impl Books {
             })
         });
         // Either the instructions or the listed trades can be millions, so only the fewer are read.
-        let earlier_held = if account.instructions.len() < outcomes.earlier.len() / 4 {
+        let earlier_held = if account.instructions.len() < outcomes.count_earlier() / 4 {
             let is_settled = |number: &TradeNumber| {
                 let Some((_, index)) = self.find_row(*number) else { return false };
-                let rows = &outcomes.earlier;
-                rows.binary_search_by_key(&(number.batch_id(), index), |row| (row.0, row.1))
-                    .is_ok_and(|offset| rows[offset].2 == TradeOutcome::Settled)
+                outcomes.find_earlier(number.batch_id(), index) == Some(TradeOutcome::Settled)
             };
             account.instructions.keys().copied().filter(is_settled).find(is_held)
         } else {
