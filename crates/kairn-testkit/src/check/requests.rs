@@ -59,6 +59,18 @@ impl Checker<'_> {
         let mut requests = HashMap::<MemberId, Requests>::new();
         let (mut deposits, mut references) = (Vec::new(), HashSet::new());
         let has_wrong_clocks = has_majority_clock_fault(records);
+        // Answers and the history must be encoded with the same `instructed_ids`, so those come first.
+        for record in records {
+            if let Exchange::Command { member: Some(member), command, .. } = &record.exchange
+                && let Command::InstructTrades(items) = command
+                && let [(id @ TradeReference::Id(date, trade_id), _)] = items[..]
+            {
+                let trades = self.trades.find_trades(date, &trade_id);
+                let own = trades.filter(|trade| trade.has_party([*member; 2]));
+                let ids = &mut requests.entry(*member).or_default().instructed_ids;
+                ids.extend(own.map(|trade| (trade.number, id)));
+            }
+        }
         for record in records {
             match &record.exchange {
                 &Exchange::FundingDecision { member, batch_id, checksum } => {
@@ -75,13 +87,6 @@ impl Checker<'_> {
                 }
                 Exchange::Command { member: Some(member), key, command, outcome } => {
                     let requests = requests.entry(*member).or_default();
-                    if let Command::InstructTrades(items) = command
-                        && let [(id @ TradeReference::Id(date, trade_id), _)] = items[..]
-                    {
-                        let trades = self.trades.find_trades(date, &trade_id);
-                        let own = trades.filter(|trade| trade.has_party([*member; 2]));
-                        requests.instructed_ids.extend(own.map(|trade| (trade.number, id)));
-                    }
                     if let Some(key) = key {
                         requests.add_period(key, record.start_us, record.end_us);
                     }
