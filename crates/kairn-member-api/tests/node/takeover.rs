@@ -205,3 +205,20 @@ async fn takeover_keeps_a_confirmed_stop_and_hold_and_fails_those_of_a_cut_off_n
     wait_for_batches(&standby, 3).await;
     assert_buyer_books(&standby, 10, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn renewal_request_costs_no_funding_answer_while_commits_are_slow() {
+    let (mut fixture, [buyer, _standby, seller]) = start_pair(Parameters::default()).await;
+    let faults = kairn_replica::Faults { sync_delay_ms: 3_000, ..Default::default() };
+    fixture.cluster.set_faults(ReplicaId(1), &faults);
+    fixture.cluster.kill_replica(ReplicaId(1));
+    fixture.cluster.start_replica(ReplicaId(1));
+    sleep(Duration::from_secs(30)).await;
+    for index in 0..6 {
+        let acks = submit_trades(&seller, index..index + 1).await;
+        let TradeAck::Accepted(trade) = acks[0] else { panic!("{acks:?}") };
+        buyer.wait_for_batch(trade.batch_id()).await.unwrap();
+        let view = fixture.connect("operator").get_batch(trade.batch_id()).await.unwrap().unwrap();
+        assert_eq!(view.report.unwrap().counts.rolled_count, 0, "index is {index}");
+    }
+}

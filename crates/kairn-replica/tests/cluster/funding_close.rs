@@ -124,3 +124,20 @@ async fn member_that_reports_ready_and_never_answers_delays_few_batches() {
     let are_short = waits_ms.iter().map(|wait_ms| *wait_ms < FUNDING_TIMEOUT_MS / 2);
     assert_eq!(Vec::from_iter(are_short), [false, false, true, true], "{waits_ms:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn settle_follows_the_close_by_one_commit_while_syncs_are_slow() {
+    const SYNC_DELAY_MS: u64 = 1_000;
+    let (mut fixture, leader, number) = freeze_open_batch(1).await;
+    let faults = kairn_replica::Faults { sync_delay_ms: SYNC_DELAY_MS, ..Default::default() };
+    fixture.cluster.set_faults(leader, &faults);
+    fixture.cluster.kill_replica(leader);
+    fixture.cluster.start_replica(leader);
+    for batch_id in (number.batch_id().0..).map(BatchId).take(3) {
+        fixture.wait_for_status(leader, |it| it.pipeline.last_closed >= batch_id).await;
+        let start = tokio::time::Instant::now();
+        fixture.wait_for_status(leader, |it| it.pipeline.last_settled >= batch_id).await;
+        let elapsed_ms = start.elapsed().as_millis() as u64;
+        assert!(elapsed_ms < 5 * SYNC_DELAY_MS / 2, "batch {batch_id} took {elapsed_ms} ms");
+    }
+}
