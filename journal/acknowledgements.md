@@ -98,6 +98,25 @@ Means for a group of `market` on the small machines, in ms. The limit is six hop
 The target of 15 ms is missed there. Verification and the wait for it take about 5 ms, on `Admission`'s own thread for entries below 32 KiB. They also cause the standing delay that makes the three queues 7.8 ms instead of about 4.5.
 These runs preceded the key tables. Cheaper verification, beside the commit, is the next step. The other 5 ms above the limit are the emulated cost of packets, and threads that wait for a core.
 
+## The tolerated delay
+
+On separate machines a member sent a group every 13 ms, and a gateway a bundle every 3.5 ms, although their shortest intervals are 5 and 1.5. The later hops' queues and the network's jitter exceed the 3 ms that every hop tolerated,
+so the backoff never ended. These runs of `market` at 40,000/s alternated on target A's 336 machines, for three batches each. The floor was 9.7 ms at the median and 36 at p99. The hops are means, in ms.
+
+| Tolerated by members; gateways, ms | The leader's stolen time | Ack p50; p99 | `member_queue` | `gateway_queue` | Member's round trip | Groups, thousands |
+|---|--:|--:|--:|--:|--:|--:|
+| 3; 3 | 9% | 28.4; 80 | 6.4 | 2.1 | 19.6 | 658 |
+| **9; 7** | 5% | 20.9; 58 | 2.7 | 1.6 | 18.0 | 923 |
+| 9; 3 | 12% | 27.1; 77 | 3.8 | 2.9 | 23.1 | 827 |
+| 9; 7, and a group every 3 ms | 3% | 19.8; 65 | 1.7 | 1.7 | 16.5 | 1,063 |
+| 3; 3 | 31% | 33.3; 99 | 8.8 | 2.9 | 23.3 | 569 |
+| **9; 7** | 47% | 45.3; 150 | 8.3 | 3.8 | 35.3 | 584 |
+
+The leader's stolen time varied more than the variants, so these runs do not rank them by the median. They do show the member's queue, which fell by over 3 ms at a similar round trip, for 40% more groups. With a leader that lost at most 1%,
+three longer runs with 9 and 7 had medians of 16.1, 17.3 and 17.8 ms, against 18.3 to 20.9 on [other machines](market-capacity.md#target-a-again) before. The shorter interval gains another millisecond in the queue for 15% more groups, and had the worse tail, so it was not taken.
+
+**The target of 15 ms is still missed.** In the run of 17.8 ms the three queues were 5.2 ms together, and the three round trips with the sync 12.5. Without any queue each hop would send a packet for each command, which the leader cannot receive.
+
 ## Mixed releases
 
 Four mixtures of 0.6.0 and this design among replicas, gateways and members settled every trade, at a median of 24 to 48 ms on a busy host. A gateway of 0.6.0 reads the new interval as its tick.
@@ -117,4 +136,5 @@ A member of 0.6.0 gets no tick from a new gateway, and waits 15 ms for each grou
 - **Earlier hedges.** A slow gateway still delays its members for the 50 ms of [hedging.md](hedging.md) or more. Funding calls from two replicas [came later](hedged-pages.md).
 - **No backoff within a reopened append stream.** By its source, openraft 0.10.2 can sleep for a whole backoff before the second append of such a stream. A backoff that is zero while a stream is open (`experiments/stream-backoff.patch`)
   changed no pause of a follower by a millisecond, in virtual time, after two restarts and five resets or partitions of up to 4 s. The likely cause is that a stream after a failure is a probe of one append. The wait of up to 200 ms before the next attempt remains.
-- **A faster first batch.** It was not examined.
+- **A faster first batch.** Target A does not need it. In a run of 12 batches from a cold start, the first had an ack p99 of 39 ms and a finality p99 of 248, and the others 39 to 52 and 182 to 298. The first batch after a failover was not examined.
+- **Preparing the next segment on another thread.** Purges have their own thread. A switch of segments still adds three syncs to one append in 64 MiB.

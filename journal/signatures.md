@@ -143,6 +143,16 @@ Each figure is the fastest of seven passes, so it omits the failure that starts 
 
 - **Verifying at the append.** It can hide at most the verification of one entry: with tables, 12 to 110 µs for 1 to 20 commands, and 0.7 ms for 128. It saves no processor time, and adds a second
   decoding, a second digest and a change of thread. It was not measured. It is worth trying without IFMA on several cores, where an entry of 128 takes 2.2 ms.
-- **Endorsements without the key.** `Endorsement::member_key` is 32 fixed bytes, so 0.6.0 cannot read an entry without it, and it routes no reply if the endorsements are left out. It needs rules 6, under which
-  every replica is newer: a second encoding of the list, in which a flag stands for the signer's current key. A reply must then be sealed for the key that authenticated the command in `Admission`, which has to
-  return it. The directory at the time of the reply is wrong for `RotateKey` and for its repeats. Gateways must use the same encoding, or the spans of broadcast bundles no longer match the entry.
+
+## Endorsements without the key
+
+Under rules 6 the leader omits `member_key` from a trade group's endorsement if it is the signer's key in its directory, and a replica seals the reply for the key in its own. An endorsement then has 4 bytes instead of 35,
+in the log and in each append. Its effect on latency and processor time was not measured by itself.
+
+| Option | Verdict |
+|---|---|
+| The gateway omits the key, so that the spans of a broadcast bundle still match the entry | Not built. A gateway would have to know the rules. The leader sends the short endorsements as a literal instead. |
+| `Admission` returns the key that authenticated each command | Not built. The directory at the time of the reply differs only after a `RotateKey`. |
+| A signer with any other command in the entry keeps all its keys | Chosen. A rotation in an earlier entry has had its reply first, and has ended the connection. |
+
+A first byte of 0 marks the new list, because the old one is never empty. The auditor reads history, and not the log, so it is unchanged.
