@@ -56,3 +56,29 @@ so the connection carried 42 KB in each 700 ms, and the batch's entries waited b
 With the slow disk, a batch takes five commits in sequence: `Freeze`, the answers, the announcement, `CloseFunding` and `Settle`. Each waits for the sync in progress and then for its own, so the first batch
 was final only when the fault ended. No timeout can shorten that while each entry needs three disks.
 The gap of 27 s in the longer run was not traced. No command is proposed between the announcement and the close, which explains up to 14 s of it.
+
+## Fewer syncs for each batch
+
+A trace of the slow follower's system calls, and one of the leader's proposals, showed four causes beside the five commits.
+
+| Cause | Change |
+|---|---|
+| An entry that a commit causes arrives one round trip after the next sync has begun, so it waits for two. | After two writes of 0.5 s or more, the writer pauses for a sixteenth of that time, as PostgreSQL's `commit_delay` does. Such a commit then takes 3.7 s instead of 7. |
+| Commands waited until `CloseFunding` was committed. | They wait until it is in the leader's log. |
+| When the close committed, its retry interval had expired and `Admission` had not published it, so the scheduler repeated both entries. | The scheduler waits until the close is applied. |
+| A standby's renewal request took the sequence of a funding answer ([F460](bugs/F460-renewal-request-excludes-member.md)). | The funding timeout grows by a slow commit. |
+
+The layout is the one above, with 3.5 s a sync for 55 s. The changes within a row were measured together.
+
+| Build | Runs | Finality of the first three batches, s | Longest gap of the network; of one member, s | Runs that excluded a funded member |
+|---|--:|--:|--:|--:|
+| before | 3 | 21 to 25, 29 to 39, 36 | 10 to 13; 21 to 30 | 3 |
+| without the third change | 2 | 33, 42, 36 | 7; 15 to 19 | 0 |
+| all four | 3 | 22 to 26, 23 to 27, 24 to 28 | 7, 7 and 18; 8, 11 and 19 | 0 |
+
+**Wrong guess:** that the pause alone would bring the first batch to 18 s. It got slower, because the repeated close then took syncs of its own, and the excluded member's answer had to be waited for. The gap of 18 s was not traced.
+
+**A finality of 10 s is out of reach** while each entry needs three disks. `Freeze`, `CloseFunding` and `Settle` each depend on the commit before, and those three alone take 10.5 s. Overlapping syncs was not built. It would save only
+the first commit's wait, on a disk that serves them in parallel.
+
+With a round trip of 700 ms, the first batch took 7.9, 8.3 and 11.5 s in three runs after these changes, and later ones 4.3 to 5.1 s. Another congestion control than BBR was not tried: a process without privileges may not be allowed to choose CUBIC.

@@ -19,6 +19,6 @@ and so concludes that another voter could commit.
 **Fix.** Each answer to a poll says how long the replica's log writes take, and the leader waits three times that long, and 3 s, for an append's reply. The timeout of `GetFloors` grows in the same way. No append fails,
 so the watchdog no longer hands over in the variant. See [slow-replicas.md](../slow-replicas.md).
 
-**Limit.** A batch takes five commits in sequence, and each waits for up to two syncs of that follower. With 3.5 s a sync, that is 18 to 35 s.
+**Limit.** A batch takes five commits in sequence, and each waits for one or two syncs of that follower. With 3.5 s a sync, a batch took 22 to 28 s.
 
 **Tests.** `commits_and_rejoins_in_one_term_however_long_a_needed_follower_syncs` in kairn-consensus, and `tests/regressions/consensus/test_slow_follower_sync.py`.

@@ -13,4 +13,4 @@ It learnt that at the next commit, 3.5 s later, and the funding timeout of 2 s h
 
 **Limit.** The repeated answer costs the batch one more commit. In one of those runs a member without a standby was excluded too, which was not traced, and has not recurred.
 
-**Tests.** `renewal_request_costs_no_funding_answer_while_commits_are_slow`, and `funding_timeout_grows_by_a_slow_commit`.
+**Test.** `funding_timeout_grows_by_a_slow_commit` covers the rule. Two attempts at a test with whole nodes in virtual time passed without the fix too, and were dropped. With it, 11 runs of the reproduction excluded nobody.

@@ -205,38 +205,3 @@ async fn takeover_keeps_a_confirmed_stop_and_hold_and_fails_those_of_a_cut_off_n
     wait_for_batches(&standby, 3).await;
     assert_buyer_books(&standby, 10, 1).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn renewal_request_costs_no_funding_answer_while_commits_are_slow() {
-    for delay_seconds in 0..10 {
-        let mut fixture = Fixture::start(1, Parameters::default()).await;
-        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-        let faults = kairn_replica::Faults { sync_delay_ms: 3_000, ..Default::default() };
-        fixture.cluster.set_faults(ReplicaId(1), &faults);
-        fixture.cluster.kill_replica(ReplicaId(1));
-        fixture.cluster.start_replica(ReplicaId(1));
-        sleep(Duration::from_secs(30)).await;
-        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
-        sleep(Duration::from_secs(delay_seconds)).await;
-        let (standby, sequence) =
-            (fixture.connect(&get_bic(BUYER)), get_next_sequence(&buyer).await);
-        let request = Command::Authorise(Vec::new());
-        let payload = SignedCommand::encode_tagged_payload(&request, &CommandFields::default());
-        let signer = Principal::Member(BUYER);
-        let request = SignedCommand::sign_payload(
-            standby.network_id(),
-            signer,
-            sequence,
-            payload,
-            standby.key(),
-        );
-        standby.submit_without_timeout(request).await.unwrap();
-        buyer.wait_for_batch(trade.batch_id()).await.unwrap();
-        let batch = fixture.connect("operator").get_batch(trade.batch_id()).await.unwrap().unwrap();
-        assert_eq!(
-            batch.report.unwrap().counts.settled_count,
-            1,
-            "delay_seconds is {delay_seconds}"
-        );
-    }
-}
