@@ -12,4 +12,6 @@ A model testing the member node found it. It is what the fix of [F59](F59-start-
 
 **Fix.** A node stores the directory's names. If it was active in its last run, it opens its outbox before it reaches the network. It is then like a running node that is cut off: after a takeover it lists the rows and sends none, and after a restore it stops.
 
+The API listens before that, so on a loaded machine one request still got 503 in two of three runs. A submission now waits up to 5 s for the outbox to open.
+
 **Test.** `tests/regressions/outbox/test_start_during_outage.py`.

@@ -36,6 +36,8 @@ use super::{
 pub(super) const FIRST_TOKEN_HEADER: &str = "First-Order-Token";
 /// How long a request waits for room in a full outbox, or for earlier submissions.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
+/// The API listens before the node has opened its outbox. A request waits this long for that.
+const STORED_INTAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The ledger has one rejection for both ends of its window, whose text is meant for a past date.
 const FUTURE_DATE_REASON: &str = "trade_date is in the future; use the day on which the trade was made, and pass a later day as settlement_date";
 const STALE_NAMES_REASON: &str = "the node does not know the row's BIC or ISIN, and cannot ask the network now, \
@@ -78,6 +80,9 @@ pub(super) async fn submit_trades(
     }
     if state.is_padded_date_unknown.load(Ordering::Acquire) {
         return Err(state.create_starting_error());
+    }
+    if state.get_node().is_err() {
+        _ = tokio::time::timeout(STORED_INTAKE_TIMEOUT, state.host.wait_for_stored_intake()).await;
     }
     let intake = state.get_intake()?;
     let mut rows = SubmittedRows::read_body(&state, &intake, body).await?;

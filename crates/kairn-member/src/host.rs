@@ -39,6 +39,8 @@ pub struct NodeHost {
     pub early_stop: Arc<EarlyStop>,
     pub activation_problem: ActivationProblem,
     intake: Mutex<Option<IntakeParts>>,
+    /// Set once the first start has opened the stored intake, or found none.
+    is_directory_read: tokio::sync::SetOnce<()>,
 }
 
 impl NodeHost {
@@ -48,6 +50,7 @@ impl NodeHost {
             early_stop: EarlyStop::new(environment, data_directory),
             activation_problem: Mutex::default(),
             intake: Mutex::default(),
+            is_directory_read: Default::default(),
         })
     }
 
@@ -55,6 +58,15 @@ impl NodeHost {
     pub fn get_intake(&self) -> Option<TradeIntake> {
         let (member, directory, outbox) = self.intake.lock().clone()?;
         Some(TradeIntake { member, directory: directory.get(), outbox })
+    }
+
+    /// Returns once [`Self::get_intake`] no longer depends on a read of the data directory.
+    pub async fn wait_for_stored_intake(&self) {
+        self.is_directory_read.wait().await;
+    }
+
+    pub(crate) fn mark_directory_read(&self) {
+        _ = self.is_directory_read.set(());
     }
 
     pub(crate) fn open_intake(

@@ -159,6 +159,7 @@ impl MemberNode {
             None => None,
         };
         stored_intake.iter().for_each(|(intake, epoch)| link_peer(&intake.outbox, *epoch));
+        host.inspect(|host| host.mark_directory_read());
         let mut identity = wait_for_identity(&client).await?;
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));

@@ -1,5 +1,7 @@
 """A member node restarts while every replica is down."""
 
+import time
+
 import httpx
 from local_network import check_equal
 
@@ -9,14 +11,16 @@ def test_node_that_starts_during_an_outage_queues_a_trade(network):
     network.crash_nodes(*network.replicas)
     assert network.queue_trade(network.create_trade("T1")) == "queued"
     network.crash_nodes(network.buyer_node)
-    log_offset = len(network.read_log(network.buyer_node))
     network.start_nodes(network.buyer_node)
-    for text in ("the api listens", "waiting for the cluster"):
-        network.wait_for_log(network.buyer_node, text, log_offset)
-    try:
-        outcome = network.queue_trade(network.create_trade("T2"))
-    except httpx.HTTPStatusError as error:
-        outcome = error.response.text
+    # The first request that connects can arrive before the node has opened its outbox.
+    outcome, deadline = None, time.monotonic() + 60
+    while outcome is None and time.monotonic() < deadline:
+        try:
+            outcome = network.queue_trade(network.create_trade("T2"))
+        except httpx.ConnectError:
+            continue
+        except httpx.HTTPStatusError as error:
+            outcome = error.response.text
     assert outcome == "queued", outcome
     network.crash_nodes(network.buyer_node)
     network.start_nodes(network.buyer_node)
