@@ -58,6 +58,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Funding calls and statements from two replicas](hedged-pages.md)
 - [The leader's flow control](flow-control.md)
 - [Overload of market traffic](overload.md)
+- [The dealer's collapse, and shares under overload](overload-shares.md)
 - [Who verifies a signature](signatures.md)
 - [Identity, transport and client failover](identity.md)
 

@@ -68,7 +68,7 @@ Both were stopped without a report. The first guess, that the load driver's chec
 
 **What stands in the way.** Once the dealer is late, its counterparties' trades stay unmatched, and everything costs more: the replicas' blocking jobs took 1.8 µs a trade, more than any stage, and each snapshot wrote up to 780 MB.
 Beyond 8.4 million unmatched trades a match probably reads the index's files, which is the feedback that rules 6 were meant to remove. That is inferred, and has no profile. Nothing slows the counterparties' new trades
-with a member that owes that many matches, so that back pressure is the next thing to try.
+with a member that owes that many matches, so that back pressure seemed the next thing to try. [The cause was the leader's queue](overload-shares.md).
 
 ## 750,000 a second for 12 batches
 

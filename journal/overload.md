@@ -129,4 +129,4 @@ was ended before its report. The last row had 64 shares at most, not 32.
 - A light row is nearly always a new trade in a small group, and costs several times as much as a heavy member's match. The light members alone therefore fill the core, and the batch's allowance, which stops heavy members' matches too.
 - Heavy groups then wait for seconds at a time, nobody earns credit, and the larger light members become heavy until the load ends. That is probably their p99.
 
-The next step is to earn credit by cost and not by rows. More would settle, and fewer members would be light than `light_members` in the report counts.
+The plan was to earn credit by cost and not by rows. [overload-shares.md](overload-shares.md) has what was built instead.
