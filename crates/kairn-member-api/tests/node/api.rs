@@ -186,7 +186,7 @@ async fn every_route_but_the_probes_needs_the_token() {
         send_json(&buyer, Method::GET, "/openapi.json", Some("wrong"), Value::Null).await;
     let document: Value = serde_json::from_str(&document).unwrap();
     assert_eq!(document["components"]["schemas"]["U64"]["type"], "string");
-    assert_eq!(document["paths"].as_object().unwrap().len(), 25);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 26);
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
             let method = method.to_uppercase().parse().unwrap();
