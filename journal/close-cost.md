@@ -81,6 +81,10 @@ Much of the difference from the earlier figures is the machine. The build before
 
 At normal priority beside compilers, 360 batches had medians of 96 and 95 ms on `market`, and 507 on `gridlock`. On that host the marks often showed a parallel step's wall time equal to its processor time, so the two threads had one core.
 
+**Live for 360 batches,** once: `market` at 40,000 trades/s on five 2-core virtual machines, with four gateways and the members in seven processes. The members' checks and the digests passed; the audit did not run. C is missed there.
+The replicas' median closes were 108, 123, 148, 181 and 268 ms, and they lost 6 to 27% of their time to other tenants, the last leader most. Finality p99 was 1,233 ms over the run: 574 in batch 6, and 538 in batch 360, with 1.8 million waiting.
+The longest gap in acknowledgements was 265 ms, and the leader changed once.
+
 **The settled share** of `market`, seed 11, is the same to the unit in `replay`. No row of the table in `docs/settlement.md` fell. On the new seeds 871 to 873, "dealer authorises nothing, tight" is 0.02 points below rules 5, and the other rows equal or exceed it.
 The longest wait of a payable trade in 360 batches of `gridlock` is 3 on seed 501, where it was 5, and 4 on seed 881.
 
@@ -101,7 +105,7 @@ With 10 million waiting it was not measured, and restoring that backlog alone ta
 
 ## What stands in the way
 
-- **A live close on small machines.** On 2-core virtual machines, where it shares the cores with 80,000 submissions a second, the first 80 closes took 103 to 189 ms. A close still needs about 110 ms of processor time: 36 for the
+- **A live close on small machines.** On 2-core virtual machines, where it shares the cores with 80,000 submissions a second, the median close takes two to five times as long as in `replay`. A close still needs about 110 ms of processor time: 36 for the
   securities, 26 for the statements, 16 for the transfers and 15 for cash. That is 2.6 times the estimate of [close.md](close.md#the-limit), which omits the statements. Most of it is cache misses, and no function has over 6 ms.
   The statements have a transfer and a balance for each of about 400,000 positions. A checksum instead of the balances would save about 7 ms, and change every reader of a statement.
 - **The dealer's statement after an outage** names 7.5 million trades. The member receives it whole, and then reads each row in three passes on one thread, so it ends 0.65 to 0.75 s after the replica.
