@@ -32,7 +32,7 @@ Only while purchases and sales of one instrument both wait for the member's own 
 |---|---|---|
 | [F491](bugs/F491-due-date-after-clock-jump.md): after a corrected clock jump, projections count later trades as due | The first two full runs: 351 of 653 and 202 of 594 projections. With the books' due date in the model, the second had no violation. | fixed |
 | [F492](bugs/F492-distribution-by-two-records.md): one event pays twice, from two records with other holders | Reading `distribute` | fixed |
-| F493: a restore that is over an hour old repeats a lost sweep | Reading the condition for registering a threshold | open |
+| [F493](bugs/F493-restored-day-is-swept-again.md): a restore that is over an hour old repeats a lost sweep | Reading the condition for registering a threshold | fixed |
 | [F490](bugs/F490-release-of-split-child.md): the release of a child that was split again ends no dispute | An unexpected `superseded` among random instructions | fixed |
 | The loss runbook omitted an issuer's blocks and retirements | A restore after a redemption | added |
 
@@ -72,4 +72,5 @@ F426, F428, the leader's two-tier queue, the limit on unbooked rows and hedged p
 | 3289b6b7 | seeds 11 and 12, with 233,000 and 238,000 settled trades | only F491 |
 | 3289b6b7 | seed 21, `--recoveries` | none |
 | f32e9991 | seed 13 | projections after the clock jump, as in F491, and two of the errors above |
+| 09ef86a3 | seed 14, with 274,000 settled trades | none |
 | 09ef86a3 | seed 22, `--recoveries` | only the open [F356](bugs/F356-failed-chunk-stays-retained.md) |
