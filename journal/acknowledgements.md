@@ -117,6 +117,9 @@ three longer runs with 9 and 7 had medians of 16.1, 17.3 and 17.8 ms, against 18
 
 **The target of 15 ms is still missed.** In the run of 17.8 ms the three queues were 5.2 ms together, and the three round trips with the sync 12.5. Without any queue each hop would send a packet for each command, which the leader cannot receive.
 
+On one busy host, three runs each alternated with 0.6.0. At 2,000 trades/s the median was 3.4 to 3.8 ms, against 22 to 23. On `peak` at 40,000/s with five 1-core replicas and four gateways it was 20 to 21 ms, against 28 to 29, and 22 to 24 with the earlier tolerance (two runs).
+The median replica there took 11.9 to 12.3 µs a trade, against 12.6 to 14.5, so **half of 0.6.0's time is missed.** A follower's profile is flat: the signatures' sums are 12% of it, the kernel 16%, and no other function has over 2.2%.
+
 ## Mixed releases
 
 Four mixtures of 0.6.0 and this design among replicas, gateways and members settled every trade, at a median of 24 to 48 ms on a busy host. A gateway of 0.6.0 reads the new interval as its tick.

@@ -81,4 +81,5 @@ The layout is the one above, with 3.5 s a sync for 55 s. The changes within a ro
 **A finality of 10 s is out of reach** while each entry needs three disks. `Freeze`, `CloseFunding` and `Settle` each depend on the commit before, and those three alone take 10.5 s. Overlapping syncs was not built. It would save only
 the first commit's wait, on a disk that serves them in parallel.
 
-With a round trip of 700 ms, the first batch took 7.9, 8.3 and 11.5 s in three runs after these changes, and later ones 4.3 to 5.1 s. Another congestion control than BBR was not tried: a process without privileges may not be allowed to choose CUBIC.
+With a round trip of 700 ms, the first batch took 6.8 to 11.5 s in six runs after these changes. Beside three of them, three with Reno in place of BBR took 5.3 to 6.6 s, and halved the members' longest gap.
+Kairn still leaves the congestion control to the host: a process without privileges may not be allowed to choose CUBIC, and Reno is slow on a long link that loses packets.
