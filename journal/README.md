@@ -100,6 +100,7 @@ Each entry records one design decision or measurement: the problem, the options 
 ## Measurements
 
 - [Market traffic at the capacity](market-capacity.md)
+- [A record day, and a million trades a second](record-day.md)
 - [Market traffic under rules 6](market-rules-6.md)
 - [Pacing and key tables on separate machines](market-pacing.md)
 - [The baseline: market traffic at the brief's size](market-baseline.md)

@@ -112,7 +112,7 @@ keep to one, because the order decides between rows with the same id.
 
 ## Release 0.5.0
 
-[Performance](../docs/performance.md#interfaces) has the figures. The nine submissions of 1,000,000 trades through each interface took these seconds.
+[The measurements](measurements-0.5.md#interfaces) have the figures. The nine submissions of 1,000,000 trades through each interface took these seconds.
 In each group of three, the first two went to one cluster on a tmpfs, and the third to a new cluster on disk.
 
 | interface | round 1 | round 2 | round 3 |

@@ -74,7 +74,9 @@ with a member that owes that many matches, so that back pressure seemed the next
 
 One run on the machines and the build of the second row above (seed 83, no audit). It kept up: 729,000 trades settled a second, with a finality p99 of 1.9 s (2.3 s in the worst batch). Ack p99 was 2.4 s: 3.8 s for the dealer,
 and 471 ms for the others. The earlier run at this rate had 106 ms. The build, the seed and the machines all differ, and this run was already slower in its first six batches, so the change to the leader's queue
-may be a regression. That is not known: run both builds alternately on one cluster first.
+may be a regression. Afterwards the earlier build collapsed at this rate on the same machines and seed, so there is no sign of one. [The cause was found later](record-day.md#what-the-dealer-waited-for).
+
+The opening ran once more on this build. It was final in 5.08 s, with a gap in acknowledgements of 12 ms, and a longest acknowledgement of 293 ms.
 
 ## Where the time went in run 71
 

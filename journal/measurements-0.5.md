@@ -97,7 +97,7 @@ kairn bench-history
 | Processor time a trade on day one, and on day ten | 2.8; 3.4 µs | 3.9; 2.9 µs |
 
 **Met** for memory and restarts. **Day ten missed in run 2**, by taking 15% longer. The other work is the likely cause, since run 1 differs as much the other way. The rate
-limit alone makes a day last 31.5 s. The dealer's recovery is [timed separately](../docs/performance.md#a-dealers-day), and not with ten days of history.
+limit alone makes a day last 31.5 s. The dealer's recovery is [timed separately](#a-dealers-day), and not with ten days of history.
 
 ## D. A machine fails
 
@@ -313,3 +313,89 @@ Each version ran its own `kairn bench` with five replicas, in turn on one host, 
 
 These runs show no gain in latency over 0.4.0. A replica needs less processor time, but at 40,000/s that work has only moved to the gateways. Processor times include provisioning,
 and for 0.4.0 the prefaulting of its heap.
+
+## Interfaces
+
+These were measured with release 0.5.0. **Target:** `kairn submit` and HTTP each carry 600,000 trades/s, and one Python process 12,000 trades/s in calls of ten. A default of 100,000 trades is closed out in
+seconds, and a dealer's day of 7.5 million trades is reconciled in bounded memory.
+
+[These scripts](../benchmarks/README.md#member-interfaces) start five replicas and the member nodes on one host. The data is on a tmpfs, unless stated. A time is that of the whole command or
+call, and a cell has the median of three runs, with the worst run in parentheses. Except for bulk submission, the scripts ran side by side, each on its own 8 or 16 cores.
+
+### Submission
+
+```sh
+benchmarks/time_interfaces.py target/release/kairn --submit-runs 2    # 1,000,000 trades at a time
+benchmarks/time_small_requests.py target/release/kairn
+```
+
+| Interface | Trades a second |
+|---|--:|
+| `kairn submit` | 733,000 (572,000) |
+| HTTP, one request | 937,000 (593,000) |
+| Python, one call | 354,000 (235,000) |
+| Python, 64 threads with ten trades a call | 18,100 (17,400) |
+
+The first three rows have nine runs each, three of them on disk. **Met** at the median. One run of `kairn submit` and one of HTTP missed the target, each the first submission
+to a new cluster. Each submission has one counterparty, and a pair of members may have [3,000,000 unsettled trades](../docs/commands.md#limits), so that rate lasts only with more counterparties.
+
+### Pending trades and a close-out
+
+```sh
+benchmarks/time_interfaces.py target/release/kairn --trades 1000000
+```
+
+| Seconds, with 1,000,000 pending trades | Command line | HTTP | Python |
+|---|--:|--:|--:|
+| Look up one trade | 0.06 (0.06) | 0.09 (0.10) | 0.06 (0.08) |
+| Projected funding | 0.08 (0.11) | 0.14 (0.17) | 0.07 (0.85) |
+| List the pending trades | 5.7 (5.9) | 1.8 (4.2) | 7.1 (7.4) |
+| Read all events | 5.0 (6.2) | 4.0 (4.3) | 9.3 (9.4) |
+| Hold, by counterparty | 1.3 (1.6) | 1.3 (1.7) | 1.3 (1.5) |
+| Release, from a list | 5.4 (5.8) | | 6.5 (9.1) |
+| Close out: both parties cancel, by counterparty | 2.3 (4.1) | 3.6 (3.8) | 2.3 (3.0) |
+| An issuer's supply | 0.08 (0.09) | | 0.09 (0.11) |
+| An issuer's feed of 1,000,000 deposits | 2.5 (3.4) | | 3.0 (4.0) |
+
+With `--trades 10`, a hold or a release takes up to 0.3 s, a close-out up to 1.4 s, and a projection 0.02 s (0.86 s). Every other step takes under 0.15 s.
+
+### A dealer's day
+
+```sh
+benchmarks/time_statement.py target/release/kairn
+benchmarks/time_lost_disk.py target/release/kairn --runs 1
+```
+
+The day has 7,560,000 trades in 63 batches, and its JSON statement has 2.7 GiB. The node used at most 109 MiB in every step.
+
+| Step | Seconds | The client's peak memory |
+|---|--:|--:|
+| `kairn statement` (CSV) | 7.1 (9.7) | 22 MiB |
+| `kairn statement --json` | 12.5 (14.0) | 22 MiB |
+| HTTP, JSON | 12.6 (16.8) | 10 MiB |
+| Python, `save_statement` | 13.1 (14.1) | 34 MiB |
+| `kairn verify` | 41 (51) | 126 MiB |
+| Python, `iterate_statement_trades` | 18 (24) | 34 MiB |
+
+| Trades in the dealer's history | From a start on an empty disk until a trade that it funds has settled | Until it serves statements again |
+|--:|--:|--:|
+| 720,000 | 0.46 s (0.47 s) | 0.6 s (0.6 s) |
+| 7,440,000 | 0.37 s (0.37 s) | 2.9 s (3.4 s) |
+
+Batches close every 500 ms here. With the default interval, the trade also waits up to 10 s for the next close.
+
+### Replay and audit
+
+```sh
+python3 examples/generate_scenario.py peak --batches 3 --rate 300000
+time taskset -c 0-7 kairn replay peak --output results
+kairn bench --replicas 1 --replica-cores 8 --gateways 4 --rate 2000000 --batches 3 --audit never --data-directory runs --keep-data
+time kairn audit --network runs/* --directory runs/*/replicas/1/data
+```
+
+| Command | Trades | Cores | Seconds, in three runs | Trades a second |
+|---|--:|--:|--:|--:|
+| `replay` | 9,000,000 | 8 | 3.0, 4.5, 4.5 | 1,990,000 to 3,040,000 |
+| `audit` | 60,000,000 | 32 | 22.0, 24.2, 22.2 | 2,480,000 to 2,730,000 |
+
+The audit keeps up with B's rate. `replay` did in the first run, and fell just short in the other two, in which the host lost processor time to other tenants.

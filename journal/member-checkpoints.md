@@ -20,6 +20,6 @@ cluster's. A stolen key's copies stop verifying once the key is replaced.
 
 In `checkpoint_keeps_the_debits_holds_and_switch_and_older_statements_follow`, the books read from a batch after 60 instead of from
 batch 1. A dealer's node funds again after 0.4 to 0.5 s, with 0.7 or 7.4 million trades of history
-([the method](../docs/performance.md#a-dealers-day)).
+([the method](measurements-0.5.md#a-dealers-day)).
 
 The weakness is that a majority does not hold the copy. Without one, as just after a change of key, the node still reads everything.
