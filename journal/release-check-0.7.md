@@ -74,3 +74,5 @@ F426, F428, the leader's two-tier queue, the limit on unbooked rows and hedged p
 | f32e9991 | seed 13 | projections after the clock jump, as in F491, and two of the errors above |
 | 09ef86a3 | seed 14, with 274,000 settled trades | none |
 | 09ef86a3 | seed 22, `--recoveries` | only the open [F356](bugs/F356-failed-chunk-stays-retained.md) |
+| 5d2ce30f | seed 15, with 228,000 settled trades | none |
+| 1bc11501, the last change of code | seed 34, `--recoveries` | none |
