@@ -72,10 +72,8 @@ impl Selection<'_> {
     }
 
     fn is_overdue_payable(&self, trade: &Trade) -> bool {
-        let is_overdue = |batch_id: BatchId| batch_id.0 + OVERDUE_BATCHES <= self.batch.batch_id.0;
-        // The accepting batch is at most the age, and needs no lookup.
-        is_overdue(trade.number.batch_id())
-            && is_overdue(self.get_age(trade))
+        // A child keeps its parent's age, which precedes the batch of its own number.
+        self.get_age(trade).0 + OVERDUE_BATCHES <= self.batch.batch_id.0
             && !self.is_between_survivors(trade)
             && !self.has_party_out(trade)
             && list_debits(trade).iter().all(|(position, size)| *size <= self.get_cover(*position))

@@ -126,3 +126,27 @@ fn trace_follows_both_children_of_a_split() {
     let settled = trace.iter().filter(|entry| matches!(entry.step, TradeStep::Settled { .. }));
     assert!(settled.map(|entry| entry.trade_number).eq(children.map(|child| Some(child.number))));
 }
+
+#[test]
+fn child_of_an_overdue_trade_is_overdue() {
+    let mut network = build_network(6, 1);
+    let optional = OptionalTerms { allows_partial: true, ..OptionalTerms::default() };
+    submit_purchase(&mut network, "older", PURCHASE, optional);
+    (0..6).for_each(|_| network.run_batch());
+    let split = SplitRequest { trade: FIRST_TRADE, quantity: 2 };
+    network.execute(SELLER, &Command::SplitTrades(vec![split]));
+    network.submit_row(BUYER, "newer", TradeTerms { quantity: 2, amount: 20, ..PURCHASE });
+    network.execute(BUYER, &build_increase(AssetId::CASH, 19));
+    let [child, rest, newer] = [0, 1, 2].map(|index| TradeNumber::new(BatchId(7), index));
+    let kind = audit_last_edit(network, |chunk, _| {
+        chunk.certify_edit(|statements, _| {
+            for statement in &mut statements[..2] {
+                assert!(statement.rolled[0].1.iter().eq([rest, newer]), "the child settles");
+                statement.rolled[0].1 = TradeNumberSet::from_iter([child, rest]);
+                statement.extension.backlog.add_trade(newer, -1);
+                statement.extension.backlog.add_trade(child, 1);
+            }
+        })
+    });
+    assert_eq!(kind, OverdueTradeRolled(child));
+}
