@@ -75,4 +75,13 @@ F426, F428, the leader's two-tier queue, the limit on unbooked rows and hedged p
 | 09ef86a3 | seed 14, with 274,000 settled trades | none |
 | 09ef86a3 | seed 22, `--recoveries` | only the open [F356](bugs/F356-failed-chunk-stays-retained.md) |
 | 5d2ce30f | seed 15, with 228,000 settled trades | none |
-| 1bc11501, the last change of code | seed 34, `--recoveries` | none |
+| 1bc11501 | seed 34, `--recoveries` | none |
+| 1bc11501 | seeds 31, 32 and 33, with 267,000, 240,000 and 371,000 settled trades | none |
+
+## The other checks of 1bc11501
+
+The only later change of code is the auditor's fix of [F530](bugs/F530-audit-misjudges-overdue-child.md), which a new simulation seed found.
+
+- Of the 182 reproductions of earlier bugs, 158 pass unchanged, 19 pass after [an adaptation](connector-check.md#the-reproductions-of-earlier-bugs), and 3 are retired. One case of K7, and F323, still show their bugs.
+- A real 0.6.0 network was upgraded under load, with a backlog, holds and queued trades, on three and on five replicas.
+- Backups of 0.4.0, 0.5.0 and 0.6.0 restored and passed the audit, and every runbook's rehearsal passed.
